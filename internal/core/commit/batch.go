@@ -7,6 +7,7 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
@@ -170,7 +171,9 @@ func (p *Prepare) Append(buffer []byte) []byte {
 // Decode replaces p, reusing the capacity of Changes.
 func (p *Prepare) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	*p = Prepare{Sequence: reader.ReadUint(), CreatedAt: reader.ReadInt(), Order: schema.ReadAttemptID(&reader), Changes: p.Changes[:0]}
+	// The compiler would build a composite literal on the stack and copy it, which stalls on the stores just before.
+	p.Sequence, p.CreatedAt, p.Order = reader.ReadUint(), reader.ReadInt(), schema.ReadAttemptID(&reader)
+	p.Changes, p.Authorization, p.Request = p.Changes[:0], nil, nil
 	for reader.HasMore() {
 		kind := ChangeKind(reader.ReadUint8())
 		if kind == requestTag {
@@ -180,7 +183,9 @@ func (p *Prepare) Decode(data []byte) error {
 		if kind == 0 || kind >= changeKindEnd {
 			return fmt.Errorf("unknown change kind %d", kind)
 		}
-		p.Changes = append(p.Changes, Change{Kind: kind, Name: reader.ReadBytes(), Amount: reader.ReadInt(), Price: reader.ReadInt()})
+		p.Changes = slices.Grow(p.Changes, 1)[:len(p.Changes)+1]
+		change := &p.Changes[len(p.Changes)-1]
+		change.Kind, change.Name, change.Amount, change.Price = kind, reader.ReadBytes(), reader.ReadInt(), reader.ReadInt()
 		if kind == CardPurchase {
 			p.Authorization = reader.ReadBytes()
 		}

@@ -70,9 +70,9 @@ func (w *Writer) Add(table state.Table, hash uint64, id schema.AttemptID) {
 	w.put(table, w.buffer, nil)
 }
 
-// AddOrder records an encoded checkout under its customer's hash.
-func (w *Writer) AddOrder(customerHash uint64, id schema.AttemptID, request []byte) {
-	w.buffer = binary.BigEndian.AppendUint16(appendEntry(w.buffer[:0], customerHash, id), uint16(w.HashCart(request)))
+// AddOrder records an order under its customer's hash. skus is the result of HashCart.
+func (w *Writer) AddOrder(customerHash uint64, id schema.AttemptID, skus SKUFilter) {
+	w.buffer = binary.BigEndian.AppendUint16(appendEntry(w.buffer[:0], customerHash, id), uint16(skus))
 	w.put(state.CustomerIndex, w.buffer, nil)
 }
 

@@ -68,7 +68,7 @@ func indexRecord(encoded []byte, writer *index.Writer) {
 	var refund schema.Request
 	switch operation, customer, _ := schema.PeekKey(record.Request); {
 	case operation == schema.Checkout:
-		writer.AddOrder(writer.HashName(customer), record.Attempt, record.Request)
+		writer.AddOrder(writer.HashName(customer), record.Attempt, writer.HashCart(record.Request))
 	case operation == schema.Refund && refund.Decode(record.Request) == nil:
 		writer.AddRefund(schema.RefundRow{Order: refund.Order, Attempt: record.Attempt, CreatedAt: record.CreatedAt})
 	}

@@ -106,8 +106,18 @@ func (v View) findRefundRecord(e event) []byte {
 
 func (t *Table) addEvent(e event) {
 	t.events = e.append(t.events)
+	t.countEvent(e.order.Slot)
+}
+
+// addCommitEvent is a faster addEvent for an order of this cluster.
+func (t *Table) addCommitEvent(slot layout.Slot, attempt schema.AttemptID) {
+	t.events = codec.AppendUint(attempt.Append(append(t.events, commitEvent|slotHintFlag)), uint64(slot))
+	t.countEvent(slot)
+}
+
+func (t *Table) countEvent(slot layout.Slot) {
 	t.EventCount++
-	t.BucketEventCounts[schema.GetFeedBucket(e.order.Slot)] = t.EventCount
+	t.BucketEventCounts[schema.GetFeedBucket(slot)] = t.EventCount
 }
 
 // FinishEntry stores the events of the records that were added since the last call.

@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -64,7 +65,32 @@ const (
 )
 
 // AddRecord stores a decision with everything that derives from it.
-func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, ownRecord) }
+func (t *Table) AddRecord(encoded []byte) {
+	cpucache.PrefetchAhead(encoded)
+	if !t.addPlainCheckout(encoded) {
+		t.addRecord(encoded, ownRecord)
+	}
+}
+
+// addPlainCheckout has the effect of addRecord on the usual record, and returns false for any other.
+func (t *Table) addPlainCheckout(encoded []byte) bool {
+	var checkout schema.PlainCheckout
+	if !checkout.Open(encoded) {
+		return false
+	}
+	t.key = checkout.Attempt.AppendKey(t.key[:0])
+	customerHash, slot := t.HashName(checkout.Customer), layout.HashSlot(checkout.Customer)
+	var skus index.SKUFilter
+	for range checkout.LineCount {
+		skus |= t.HashSKU(checkout.ReadSKU())
+	}
+	t.put(state.Outcomes, t.key, encoded)
+	t.Add(state.KeyIndex, t.HashKey(customerHash, checkout.Key), checkout.Attempt)
+	t.AddOrder(customerHash, checkout.Attempt, skus)
+	t.CheckoutCount++
+	t.addCommitEvent(slot, checkout.Attempt)
+	return true
+}
 
 // RestoreRecord is AddRecord for a record of another cluster.
 func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
@@ -72,7 +98,6 @@ func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
 }
 
 func (t *Table) addRecord(encoded []byte, source recordSource) (createdAt int64) {
-	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
 	stored, owner, key := schema.PeekKey(record.Request)
 	spec := operation.FindSpec(stored)
@@ -100,7 +125,7 @@ func (w *commitWriter) AddOrder(order operation.Commit) {
 	if w.source == ownRecord {
 		w.CheckoutCount++
 	}
-	w.Writer.AddOrder(order.OwnerHash, order.Attempt, order.Request)
+	w.Writer.AddOrder(order.OwnerHash, order.Attempt, w.HashCart(order.Request))
 	if w.source == importedRecord {
 		return
 	}

@@ -50,8 +50,8 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 	return err
 }
 
-func (d *decodedPrepare) getRecordFields() escrow.RecordFields {
-	return escrow.RecordFields{CreatedAt: d.CreatedAt, Order: d.Order, Authorization: d.Authorization, Request: d.Request}
+func (d *decodedPrepare) copyRecordFields(fields *escrow.RecordFields) {
+	fields.CreatedAt, fields.Order, fields.Authorization, fields.Request = d.CreatedAt, d.Order, d.Authorization, d.Request
 }
 
 // leadItems applies a batch and appends its votes to p.votes.

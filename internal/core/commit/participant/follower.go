@@ -66,7 +66,7 @@ func (p *Participant) followCommits(coordinator layout.GroupID, s *source) error
 // commitPrepare takes one of hints for each change of a row, and returns the rest.
 func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id schema.AttemptID, prepare *decodedPrepare, hints []state.RowHint) []state.RowHint {
 	fields := &p.chunk.fields // A local variable would escape to the heap.
-	*fields = prepare.getRecordFields()
+	prepare.copyRecordFields(fields)
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		row, effect := &p.chunk.row, getEffect(change)

@@ -12,7 +12,7 @@ import (
 // openReservation opens the rows of a prepare, without reserving them.
 func (p *Participant) openReservation(prepare *decodedPrepare) *escrow.Reservation {
 	r := p.book.NewReservation(len(prepare.Changes))
-	r.RecordFields = prepare.getRecordFields()
+	prepare.copyRecordFields(&r.RecordFields)
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		r.Changes = append(r.Changes, escrow.ReservedChange{Row: p.openRow(change.Name, prepare.hints[i]), Effect: getEffect(change)})

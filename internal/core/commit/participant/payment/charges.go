@@ -19,7 +19,8 @@ const chargePrefixSize = 2 // that of index.AppendCoordinatorPrefix
 func (p *Rules) RecordCommit(coordinator layout.GroupID, id schema.AttemptID, fields *escrow.RecordFields, customer []byte, e escrow.Effect) {
 	switch e.Kind {
 	case commit.Purchase, commit.CardPurchase:
-		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.Amount, CreatedAt: fields.CreatedAt, Authorization: fields.Authorization}
+		var charge schema.Charge
+		charge.Attempt, charge.Customer, charge.Amount, charge.CreatedAt, charge.Authorization = id, customer, e.Amount, fields.CreatedAt, fields.Authorization
 		p.storeCharge(coordinator, &charge)
 	case commit.Return, commit.CardReturn:
 		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.Order), Progress: schema.PeekRefundProgress(fields.Request)}
@@ -31,7 +32,7 @@ func (p *Rules) RecordCommit(coordinator layout.GroupID, id schema.AttemptID, fi
 }
 
 func (p *Rules) storeCharge(coordinator layout.GroupID, charge *schema.Charge) {
-	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: charge.Attempt}}, false)
+	p.buffer = charge.Attempt.AppendKey(index.AppendCoordinatorPrefix(p.buffer[:0], coordinator))
 	keySize := len(p.buffer)
 	p.buffer = charge.Append(p.buffer)
 	p.put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
