@@ -138,8 +138,7 @@ func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
 		switch {
 		case item.prepare != nil:
-			vote := p.applyPrepare(coordinator, s, item.prepare)
-			p.votes = vote.Append(p.votes)
+			p.applyPrepare(coordinator, s, item.prepare)
 		case item.isCommit:
 			p.commitReservation(coordinator, s, item.id)
 		default:

@@ -33,19 +33,21 @@ func (p *Participant) mayVote() bool {
 	return !p.maintainer.Mode.IsInRestore() && p.resharder.GetPhase() == reshard.Serving
 }
 
-func (p *Participant) applyPrepare(coordinator layout.GroupID, s *source, prepare *decodedPrepare) commit.Vote {
+func (p *Participant) applyPrepare(coordinator layout.GroupID, s *source, prepare *decodedPrepare) {
 	pending := p.prepares.addPending(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, prepare.encoded)
-	return p.tryReserve(coordinator, pending, prepare, nil)
+	var vote commit.Vote
+	p.tryReserve(&vote, coordinator, pending, prepare, nil)
+	p.votes = vote.Append(p.votes)
 }
 
-// tryReserve reserves all changes of a prepare or none. previous is the queue that it has just left, or nil.
-func (p *Participant) tryReserve(coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *prepareQueue) commit.Vote {
+// tryReserve reserves all changes of a prepare or none, and fills vote. previous is the queue that it has just left, or nil.
+func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *prepareQueue) {
 	r := p.openReservation(prepare)
-	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
+	vote.Sequence, vote.Verdict = prepare.Sequence, commit.Contended
 	if p.mayVote() {
-		vote = p.book.Vote(r, &prepare.Prepare, p.rules)
+		p.book.FillVote(vote, r, &prepare.Prepare, p.rules)
 	}
-	if change := p.findBlockedChange(pending, prepare, &vote, previous); change != nil {
+	if change := p.findBlockedChange(pending, prepare, vote, previous); change != nil {
 		vote.IsStalled = p.enqueuePrepare(coordinator, pending, change).isStalled
 		r.IsAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.Detail
 	}
@@ -55,5 +57,4 @@ func (p *Participant) tryReserve(coordinator layout.GroupID, pending *pendingPre
 	} else {
 		p.book.Discard(r)
 	}
-	return vote
 }

@@ -194,7 +194,7 @@ func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isE
 	vote := commit.Vote{Sequence: pending.id.Sequence, Verdict: commit.Contended}
 	if !isExpired {
 		p.prepares.serial++ // The reads that already wait do not wait for this reservation.
-		vote = p.tryReserve(queued.coordinator, pending, p.mustDecode(pending), q)
+		p.tryReserve(&vote, queued.coordinator, pending, p.mustDecode(pending), q)
 	}
 	if vote.Verdict == commit.Queued {
 		return

@@ -144,8 +144,14 @@ func (b *Book) IsAuthorizationReserved(r *Reservation) bool {
 }
 
 // Vote evaluates a prepare whose reservation r does not count yet, and records a Yes in r.
-func (b *Book) Vote(r *Reservation, prepare *commit.Prepare, rules Rules) commit.Vote {
-	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Yes}
+func (b *Book) Vote(r *Reservation, prepare *commit.Prepare, rules Rules) (vote commit.Vote) {
+	b.FillVote(&vote, r, prepare, rules)
+	return vote
+}
+
+// FillVote is Vote into a zero vote, which saves the copies of a large result.
+func (b *Book) FillVote(vote *commit.Vote, r *Reservation, prepare *commit.Prepare, rules Rules) {
+	vote.Sequence, vote.Verdict = prepare.Sequence, commit.Yes
 	var createdCount uint64
 	for i := 0; i < len(prepare.Changes) && vote.Verdict != commit.No; i++ {
 		change, row := &prepare.Changes[i], r.Changes[i].Row
@@ -166,7 +172,6 @@ func (b *Book) Vote(r *Reservation, prepare *commit.Prepare, rules Rules) commit
 			vote.CauseVersion = b.getLimitVersion(r)
 		}
 	}
-	return vote
 }
 
 // VoteAgain is Vote for a reservation that already counts, against all others.
