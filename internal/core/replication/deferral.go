@@ -16,8 +16,9 @@ const (
 	deferralInterval = 20 * time.Millisecond
 	// maxDeferredBytes is for all followers and groups of a replica set. One round exceeds it at a peak.
 	maxDeferredBytes = 128 << 10
-	// minStreakCount appends, each within message.RoundTimeout of the last, make a leader busy. Fewer would save nothing.
-	minStreakCount = 8
+	// Deferral starts after minStreakCount appends, each within maxStreakGap of the last. Longer rounds mean little load, where it
+	// saves nothing, or saturation, where a follower that lags would slow a failover.
+	minStreakCount, maxStreakGap = 8, 2 * message.RoundInterval
 	// minCommitTimeout bounds the wait for a commit, after which the deferred followers are needed.
 	minCommitTimeout = time.Millisecond
 )
@@ -77,7 +78,7 @@ func (s *replicaSet) releaseDeferredAppends(now time.Time, deferredBytes int) bo
 
 // update selects the deferred members. It returns when the timed entry becomes late, or the zero time.
 func (d *deferral) update(now time.Time) time.Time {
-	if now.Sub(d.appendedAt) > message.RoundTimeout {
+	if now.Sub(d.appendedAt) > maxStreakGap {
 		d.streakCount = 0
 	}
 	if d.appendingGroup != nil {
