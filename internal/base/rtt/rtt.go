@@ -16,6 +16,9 @@ func (e *Estimator) Observe(sample time.Duration) {
 	e.mean += (sample - e.mean) / 8
 }
 
+// GetMean returns the smoothed round-trip time, or 0 without a sample.
+func (e *Estimator) GetMean() time.Duration { return e.mean }
+
 // GetTimeout returns the time after which an answer is overdue. It is at least twice the mean, because the samples of
 // one batch are equal and hide the deviation.
 func (e *Estimator) GetTimeout(minTimeout, maxTimeout time.Duration) time.Duration {

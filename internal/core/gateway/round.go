@@ -7,9 +7,12 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// forwardingInterval ends a round whose calls are unanswered. It exceeds message.RoundInterval, because a leader reads the
-// requests of every gateway separately.
-const forwardingInterval = 2 * message.RoundInterval
+// A round whose calls are unanswered lasts 1/roundsPerLatency of their latency, from message.RoundInterval up to
+// maxRoundInterval. A leader reads the requests of every gateway separately, so a slow one needs longer rounds.
+const (
+	roundsPerLatency = 10
+	maxRoundInterval = 3 * message.RoundInterval
+)
 
 var _ message.Batcher = (*Gateway)(nil)
 
@@ -20,6 +23,8 @@ type round struct {
 	number                  uint64
 	awaitedCount, heldCount int
 	endsAt                  time.Time
+	// latency is the mean for the flow of the last held call.
+	latency time.Duration
 }
 
 // selectRequester returns the Requester for the next copy of a call.
@@ -32,6 +37,7 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 		r.removeCall(p)
 		p.roundNumber = r.number + 1
 		r.heldCount++
+		r.latency = g.getFlow(p).roundTrip.GetMean()
 	}
 	return r.requester
 }
@@ -50,7 +56,8 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	}
 	r.requester.Flush()
 	r.number++
-	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(forwardingInterval)
+	interval := min(max(r.latency/roundsPerLatency, message.RoundInterval), maxRoundInterval)
+	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(interval)
 	return true
 }
 

@@ -5,6 +5,9 @@ import "time"
 // latencyPeriod is the least time for which a Pipeline remembers its lowest latency. It outlasts checkpoints and backlogs.
 const latencyPeriod = 10 * time.Second
 
+// maxExcessLatency of the mean over the lowest latency ends all overlap. On slow machines, much of the lowest one is work too.
+const maxExcessLatency = 2 * RoundInterval
+
 // Pipeline decides how many rounds of a Batcher overlap. The lowest recent latency of an answer is time on the network,
 // which further rounds can use. The mean's excess over it is work and queueing, to which they would add.
 // Distance therefore adds rounds, and load removes them (journal/decisions/performance/overlapping-rounds.md).
@@ -26,13 +29,31 @@ func (p *Pipeline) ObserveAnswer(now time.Time, latency time.Duration) {
 	p.meanLatency += (latency - p.meanLatency) / 8
 }
 
+// countRounds returns how many rounds may be unanswered.
+func (p *Pipeline) countRounds() int {
+	excess := p.meanLatency - p.minLatency
+	if excess > maxExcessLatency {
+		return 1
+	}
+	return int(p.minLatency/max(RoundInterval, excess)) + 1
+}
+
+// GetInterval returns the least time between two rounds. Overlapping rounds get less than an even share of the latency.
+// They then start with an answer and not with a timer, so the work that the answer causes does not wait.
+func (p *Pipeline) GetInterval() time.Duration {
+	if count := p.countRounds(); count > 1 {
+		return min(p.meanLatency*3/4/time.Duration(count), RoundTimeout)
+	}
+	return RoundInterval
+}
+
 // GetRoundDeadline is that of Batcher, for unansweredCount rounds of which the last began at roundStart.
 func (p *Pipeline) GetRoundDeadline(roundStart time.Time, unansweredCount int) time.Time {
-	switch interval := max(RoundInterval, p.meanLatency-p.minLatency); {
+	switch {
 	case unansweredCount == 0:
 		return time.Time{}
-	case time.Duration(unansweredCount)*interval < p.minLatency:
-		return roundStart.Add(min(interval, RoundTimeout))
+	case unansweredCount < p.countRounds():
+		return roundStart.Add(p.GetInterval())
 	}
 	return roundStart.Add(RoundTimeout)
 }

@@ -29,6 +29,7 @@ func TestDistanceAddsOverlappingRoundsAndLoadRemovesThem(t *testing.T) {
 		{"moderate load", 4 * time.Millisecond, time.Second, 2},
 		{"saturation", 9 * time.Millisecond, time.Second, 1},
 		{"distant zones", 7 * time.Millisecond, 2 * latencyPeriod, 4},
+		{"distant zones under load", 12 * time.Millisecond, time.Second, 1},
 	} {
 		for end := now.Add(step.duration); now.Before(end); now = now.Add(step.latency) {
 			p.ObserveAnswer(now, step.latency)

@@ -2,7 +2,7 @@ package message
 
 import "time"
 
-// RoundInterval is the least duration of a round under load.
+// RoundInterval is the latency for which a Pipeline allows one round, and the least duration of busy rounds that do not overlap.
 const RoundInterval = 2 * time.Millisecond
 
 // RoundTimeout ends a round whose answers are late, so that a distant or dead peer adds little to the latency of work that

@@ -7,7 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Faster answers would otherwise make
+// busyAttemptCount is the concurrency from which a round lasts its pipeline's whole interval. Faster answers would otherwise make
 // the rounds of a cluster in one zone use all of its CPU time (journal/decisions/performance/overlapping-rounds.md).
 const busyAttemptCount = 12
 
@@ -48,7 +48,7 @@ func (m *Manager) GetRoundDeadline() (deadline time.Time) {
 	for _, s := range m.streams {
 		deadline = message.GetLater(deadline, s.pipeline.GetRoundDeadline(s.sentAt, len(s.unanswered)))
 		if m.attemptCount >= busyAttemptCount && !m.IsMostlyDeclining() {
-			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundInterval))
+			deadline = message.GetLater(deadline, s.sentAt.Add(s.pipeline.GetInterval()))
 		}
 	}
 	return deadline
