@@ -1,4 +1,4 @@
-# A catch-up over slow links deposes its leader (open)
+# A catch-up over slow links deposed its leader
 
 **Found by** an independent tester of recovery (a model): a group had 22 elections while two empty members copied 8 MB at 10 Mbit/s.
 
@@ -21,6 +21,6 @@ An append that was sent still arrives, so every real and simulated catch-up fini
 | A repeated append has no entries | 11 (26), 10 (17) | 35 (15), 35 (15) | 172 (5), 181 (5) |
 | Appends of 64 KiB, and a window of 512 KiB | 23 (35), 9 (10) | 35 (30), 49 (15) | 253 (64), 226 (55) |
 
-**Left to try.** A window that follows the measured bandwidth, or heartbeats on their own connection.
+**Fix.** [A window that follows the link's latency](../../decisions/replication/catch-up.md).
 
-**Test.** `TestCatchUpOverSlowLinksDeposesLeaderAsExpected`, an expected failure. It requires that the group commits afterwards.
+**Test.** `TestCatchUpOverSlowLinksKeepsLeader`.

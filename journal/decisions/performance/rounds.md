@@ -1,5 +1,7 @@
 # Rounds
 
+The interval of 6 ms was replaced by [rounds that overlap](overlapping-rounds.md).
+
 **Problem.** Ten pacers ([pacing.md](pacing.md)) mapped measured rates to intervals, each with its own timer, and larger clusters had other ones.
 A checkout waited at four of them, and their messages and syncs were not shared.
 

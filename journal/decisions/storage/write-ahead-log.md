@@ -12,7 +12,7 @@ Only the first row was measured. The others were decided by reasoning, and the c
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| New segments | Grow the file; a small frame also writes up to 256 KiB of zeros ahead. | Zeroing 16 MiB at creation stalls an append, and 1,000 starting nodes would write 16 GB. `fallocate` had gained nothing. |
+| New segments | Grow the file; a small frame also writes up to 256 KiB of zeros ahead, [later 2 MiB](../performance/overlapping-rounds.md#smaller-changes). | Zeroing 16 MiB at creation stalls an append, and 1,000 starting nodes would write 16 GB. `fallocate` had gained nothing. |
 | Order of segments | A number in the header. | A number in the name costs a rename and a directory sync per reuse. |
 | Partly filled blocks | Pad each frame to 4 KiB. | Rewriting the last block lets a torn write damage acknowledged frames. |
 | Stale frames in a reused file | Checksums chained from a random salt. | Sequence numbers alone: entry data comes from clients and could imitate a frame. |

@@ -1,0 +1,32 @@
+# The Host cuts its own appends
+
+**Problem.** Heartbeats waited behind appends, so a [catch-up over slow links deposed its leader](../../bugs/replication/catch-up-deposed-slow-leader.md).
+Pacing by delayed acknowledgements left [three bursts](../../experiments/replication/zone-return.md) at a zone's return, and needed a small window in scaled-out clusters.
+
+| Option | Verdict |
+|---|---|
+| Smaller fixed limits | Measured earlier: more leader changes. No size fits both 1 Mbit/s and 10 Gbit/s. |
+| Heartbeats on their own connection | Not built. They would still wait in a queue that the connections share, and every link and relay would need two. |
+| A window from the latency of acknowledgements | Not built. A slow disk looks like a queue, and two followers behind one link would raise each other's baseline. |
+| **A window from that latency and the probes' round trip** | Below |
+
+Raft's appends now only extend a range per follower, from which the Host cuts what it sends. One window per member covers all groups of a replica set. It starts at 8 KiB, and is scaled so that an
+acknowledgement takes the link's lowest round trip plus 25 ms. If probes are still fast, the delay is the follower's disk, and the window grows. It never falls below three ticks of commits, so load cannot starve a catch-up.
+The rate limit stays, but applies to the sends, down to a lag of 512 KiB. A large append that Raft repeats becomes an empty one.
+
+## Results
+
+Simulated, one seed. The quorum needs two members that missed 2 s at 15,000/s.
+
+| Link | Leader changes before, in the first 10, 30 and 100 s | Now | First commit now | First commit in the earlier measurement |
+|---|--:|--:|--:|--:|
+| 10 Mbit/s | 10 | 0 | 9.6 s | 10 to 11 s |
+| 3 Mbit/s | 5 | 0 | 37 s | 30 s |
+| 1 Mbit/s | 0 | 0 | 201 s | 256 to 283 s |
+
+Shorter rounds make more and smaller entries, so the last two columns have different backlogs.
+The longest wait in `TestCatchUpOfReturnedZoneDelaysCheckoutsLittle` fell from 99 to 53 ms, without the special limits for scaled-out clusters.
+
+## Limits
+
+An entry is never divided, and can have 256 KiB, which takes 200 ms at 10 Mbit/s. Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
