@@ -64,7 +64,7 @@ func (g *raftGroup) observeAppendResponse(member int, m *pb.Message) {
 
 // flushAppends follows the Readys of a Flush, so the logs are those of the leaderships. It returns when it must run again, or the zero time.
 func (s *replicaSet) flushAppends(now time.Time) time.Time {
-	wakeAt := s.deferral.update(now)
+	wakeAt := s.deferral.update(now, s.groups)
 	hasCatchUp, deferredBytes := false, 0
 	for _, g := range s.host.groups {
 		for member := range g.peers {

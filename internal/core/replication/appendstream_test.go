@@ -106,6 +106,21 @@ func TestOnlySmallFrequentAppendsAreDeferred(t *testing.T) {
 	}
 }
 
+func TestNothingIsDeferredAtPeak(t *testing.T) {
+	for name, startPeak := range map[string]func(f *streamFixture){
+		"many bytes":  func(f *streamFixture) { f.tickCommittedBytes = maxDeferredBytes + 1 },
+		"long rounds": func(f *streamFixture) { f.flushAfter(maxStreakGap) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStreamFixture()
+			f.runRounds(3*minStreakCount, 100, 1, 3)
+			startPeak(f)
+			f.propose(100, 1, 2, 3, 4)
+			f.requireSent(t, layout.AllMembers)
+		})
+	}
+}
+
 func TestDeferredAppendsAreSentWhenNeeded(t *testing.T) {
 	for name, test := range map[string]struct {
 		trigger  func(f *streamFixture, lateAt time.Time)

@@ -14,8 +14,8 @@ import (
 const (
 	// deferralInterval is below TickInterval, so the merged appends still replace heartbeats and share their writes with probes.
 	deferralInterval = 20 * time.Millisecond
-	// maxDeferredBytes is for all followers and groups of a replica set. One round exceeds it at a peak.
-	maxDeferredBytes = 128 << 10
+	// maxDeferredBytes is for all followers and groups of a replica set. A set that commits more in a tick defers nothing.
+	maxDeferredBytes = 192 << 10
 	// Deferral starts after minStreakCount appends, each within maxStreakGap of the last. Longer rounds mean little load, where it
 	// saves nothing, or saturation, where a follower that lags would slow a failover.
 	minStreakCount, maxStreakGap = 8, 2 * message.RoundInterval
@@ -77,8 +77,12 @@ func (s *replicaSet) releaseDeferredAppends(now time.Time, deferredBytes int) bo
 }
 
 // update selects the deferred members. It returns when the timed entry becomes late, or the zero time.
-func (d *deferral) update(now time.Time) time.Time {
-	if now.Sub(d.appendedAt) > maxStreakGap {
+func (d *deferral) update(now time.Time, groups []*raftGroup) time.Time {
+	tickBytes := 0
+	for _, g := range groups {
+		tickBytes += g.tickCommittedBytes
+	}
+	if now.Sub(d.appendedAt) > maxStreakGap || tickBytes > maxDeferredBytes {
 		d.streakCount = 0
 	}
 	if d.appendingGroup != nil {

@@ -24,6 +24,7 @@ The condition was that a failure at a peak waits no longer for it. `TestZoneFail
 | **While rounds are under 4 ms**, with the same bound | 1.22 s | 0 |
 
 **Wrong guess:** that the bound in bytes would end the deferral at any peak. Small machines saturate at a rate that never reaches it. Their rounds lengthen instead, so that is the test now.
-On large machines at 300,000/s the bound keeps a follower within about 2 to 5 ms; this is an estimate. The failure of a leader and then of its successor was not measured.
+Large machines keep short rounds at a peak. Simulated at 100,000/s in three seeds, the longest wait after the leader's power loss was 619-651 ms with that deferral and 601-625 ms without;
+after the successor's, 252-253 and 249-281 ms. At 15,000/s they were equal. So a set that commits over 192 KiB per tick defers nothing either.
 
 The first version also deferred the second of two writes on an idle cluster. Two simulator tests showed followers without the last entry, for no gain. It now starts after eight appends in a row.
