@@ -10,8 +10,9 @@ import (
 // A round whose calls are unanswered lasts 1/roundsPerLatency of their latency, from message.RoundInterval up to
 // maxRoundInterval. A leader reads the requests of every gateway separately, so a slow one needs longer rounds.
 const (
-	roundsPerLatency = 10
-	maxRoundInterval = 3 * message.RoundInterval
+	roundsPerLatency   = 10
+	maxRoundInterval   = 3 * message.RoundInterval
+	latencyDecayRounds = 64
 )
 
 var _ message.Batcher = (*Gateway)(nil)
@@ -23,7 +24,7 @@ type round struct {
 	number                  uint64
 	awaitedCount, heldCount int
 	endsAt                  time.Time
-	// latency is the mean for the flow of the last held call.
+	// latency is the highest recent mean of any flow. It decays slowly, because that of an overloaded flow varies.
 	latency time.Duration
 }
 
@@ -37,7 +38,7 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 		r.removeCall(p)
 		p.roundNumber = r.number + 1
 		r.heldCount++
-		r.latency = g.getFlow(p).roundTrip.GetMean()
+		r.latency = max(r.latency, g.getFlow(p).roundTrip.GetMean())
 	}
 	return r.requester
 }
@@ -58,6 +59,7 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	r.number++
 	interval := min(max(r.latency/roundsPerLatency, message.RoundInterval), maxRoundInterval)
 	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(interval)
+	r.latency -= r.latency / latencyDecayRounds
 	return true
 }
 

@@ -36,7 +36,8 @@ A quiet 32-vCPU machine, 200,000 accounts, 20,000 SKUs, three runs of 3 or 4 s e
 | **The same; gateways forward every 2 ms**† | | | 23.8, 24.6, 23.6 |
 
 **Chosen:** `message.Pipeline` allows one unanswered round per 2 ms of the lowest recent latency. The mean's excess over that latency is work and queueing, and removes rounds again.
-A gateway's interval is a tenth of its calls' latency, from 2 to 6 ms. A fixed 3 ms cut the simulated commits of starved nodes from 6,900 to 3,800/s, while slow machines still overlapped their rounds.
+A gateway's interval is a tenth of its flows' highest recent latency, from 2 to 6 ms. Starved nodes need the upper end. In five or more seeds each, `TestStarvedNodesKeepCommittingForUnroutedClients`
+committed 4,000 to 7,300/s before, 4,900 to 7,300 with a fixed 4 ms, 2,400 to 8,600 with the latency of the last call's flow, and 5,600 to 9,100 now.
 
 | Cost elsewhere†, p50/p99 in ms | Before | After |
 |---|---|---|
