@@ -26,18 +26,22 @@ const (
 
 	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs half of the time.
 	mergeSpeedup = 2
-	// indexMergeSpeedup is higher, since an entry takes a quarter of the time of a row, and lookups visit all inputs until the end.
-	indexMergeSpeedup = 8
+	// probedMergeSpeedup is higher, because lookups probe all inputs until the end. Only one replica has that burst.
+	probedMergeSpeedup = 8
 	// minTaskRate is in rows per second. All replicas merge at about the same time, so a rate far above that of the
 	// writes would make a burst of it.
 	minTaskRate = 10_000
 )
 
+func (t *tree) isProbed(table state.Table) bool {
+	return table.GetKind() == state.IndexKind && table.IsFiltered() && t.isReadOften[table].Load()
+}
+
 // startMerges requires commitMutex. Each merge has its own task, so that a long one does not hold up the short ones.
 func (t *tree) startMerges() {
 	for table, files := range t.current.files {
-		isReadOften := t.isReadOften[table].Load()
-		for inputs := selectMergeInputs(files, isReadOften); inputs != nil; inputs = selectMergeInputs(files, isReadOften) {
+		isProbed := t.isProbed(state.Table(table))
+		for inputs := selectMergeInputs(files, isProbed); inputs != nil; inputs = selectMergeInputs(files, isProbed) {
 			for _, f := range inputs {
 				f.isMerging = true
 				f.referenceCount.Add(1)
@@ -50,14 +54,14 @@ func (t *tree) startMerges() {
 }
 
 // selectMergeInputs returns adjacent files of one table that are worth merging, or nil.
-func selectMergeInputs(files []*file, isReadOften bool) []*file {
+func selectMergeInputs(files []*file, isProbed bool) []*file {
 	if len(files) == 0 {
 		return nil
 	}
 	ratio, maxSize := int64(mergeRatio), int64(math.MaxInt64)
 	switch files[0].table.GetKind() {
 	case state.IndexKind:
-		if isReadOften && files[0].table.IsFiltered() {
+		if isProbed {
 			ratio = probedMergeRatio
 		}
 	case state.MutableKind:
@@ -147,8 +151,8 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 		span.lastIndex, span.newestIndex = f.lastIndex, max(span.newestIndex, f.newestIndex)
 	}
 	speedup := float64(mergeSpeedup)
-	if table.GetKind() == state.IndexKind {
-		speedup = indexMergeSpeedup
+	if t.isProbed(table) {
+		speedup = probedMergeSpeedup
 	}
 	getRate := func() float64 { return max(minTaskRate, speedup*float64(t.writeRates[table].Load())) }
 	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
