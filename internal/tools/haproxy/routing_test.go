@@ -88,3 +88,18 @@ func TestFailedConnectionToLeaderIsRetriedAtOtherMember(t *testing.T) {
 		return nil
 	})
 }
+
+func TestHoldRequestsAndAvailabilityLookupsAreResent(t *testing.T) {
+	for _, target := range []string{"GET /v1/holds/h-0001", "POST /v1/holds/h-0001/release", "POST /v1/lookups/availability"} {
+		t.Run(target, func(t *testing.T) {
+			var count atomic.Int64
+			conn := startProxy(t, Options{}, func(w http.ResponseWriter, _ *http.Request) {
+				if count.Add(1) == 1 {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+			}).dial()
+			sendRequest(t, conn, target, "Accept: */*")
+			expectStatus(t, conn, http.StatusOK)
+		})
+	}
+}
