@@ -107,9 +107,6 @@ paths:
       responses:
         "200": {description: The hold with its final status, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         "404": {$ref: "#/components/responses/NotFound"}
-        "409":
-          description: limit_exceeded; the units would raise a stock above 2^53-1, so the hold stays active
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/orders/{order_id}:
     parameters: [{$ref: "#/components/parameters/order_id"}]
@@ -1029,7 +1026,7 @@ components:
         on_sale: {type: boolean}
         sale: {$ref: "#/components/schemas/Sale"}
         supplied: {$ref: "#/components/schemas/Supplied"}
-        written_off: {type: integer, description: "Units refunded without restock, modulo 2^53"}
+        written_off: {type: integer, description: "Units refunded without restock, or released into a full stock, modulo 2^53"}
     OrderPage:
       type: object
       required: [data, next_cursor]

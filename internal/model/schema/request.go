@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
@@ -55,7 +56,7 @@ const (
 	ListAvailability // inventory group: Names, Limit; one Page of Availability
 	WatchEvents      // order group: Cursor, which is empty or a FeedChange.Token; FeedChange
 
-	// Hold and ReleaseHold are keyed writes. A ReleaseHold can also get the response code LimitExceeded, which is not stored.
+	// Hold and ReleaseHold are keyed writes.
 	Hold        // Owner (customer), Key, Cart.Lines, Amount (the lifetime in seconds)
 	ReleaseHold // Order (the hold); the coordinator sets Owner, Key and Cart. The Record's Code is HoldNotActive for a used hold.
 	GetHold     // order group: Order (the hold); HoldView
@@ -90,6 +91,7 @@ type Request struct {
 	// Filter, unless it is nil, restricts ListEvents, and a whole group's ListOrders or ListCharges.
 	Filter *ListFilter
 	// Names restricts ListRows to one page with those of these rows that exist. It has at most Limit elements.
+	// In a stored ReleaseHold it has the SKUs whose units are written off, because their stock would exceed MaxAmount.
 	Names [][]byte
 	// Argument is an encoded Maintenance.
 	Argument []byte
@@ -196,6 +198,9 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = codec.AppendInt(r.Cart.appendLines(buffer), r.Amount)
 	case ReleaseHold:
 		buffer = r.Order.append(r.Cart.appendLines(buffer))
+		for _, name := range r.Names {
+			buffer = codec.AppendBytes(buffer, name)
+		}
 	case GetHold:
 		buffer = r.Order.append(buffer)
 	case Deposit, Withdrawal, Adjustment:
@@ -235,6 +240,11 @@ func (r *Request) Append(buffer []byte) []byte {
 	return buffer
 }
 
+// WritesOff reports whether a ReleaseHold writes off its units of sku.
+func (r *Request) WritesOff(sku []byte) bool {
+	return slices.ContainsFunc(r.Names, func(name []byte) bool { return bytes.Equal(name, sku) })
+}
+
 // MaxPageSize is the largest Request.Limit.
 const MaxPageSize = 10_000
 
@@ -259,6 +269,9 @@ func (r *Request) Decode(data []byte) error {
 	case ReleaseHold:
 		r.Cart.readLines(&reader)
 		r.Order = readOrderID(&reader)
+		for reader.HasMore() && len(r.Names) < len(r.Cart.Lines) {
+			r.Names = append(r.Names, reader.ReadBytes())
+		}
 	case GetHold:
 		r.Order = readOrderID(&reader)
 	case Deposit, Withdrawal, Adjustment:

@@ -8,7 +8,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
-	"heathmoor.example/checkoutdb/internal/core/commit/participant/inventory"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -107,28 +106,7 @@ func (s *Simulation) hasPendingExpiry(group *layout.Group) bool {
 	}
 	view, endTime := orders.View{Reader: leader.Stores[group.ID].MemoryStore}, s.ReadMajorityTime(group.ID)+pendingExpiryHorizon.Milliseconds()
 	pairs, _ := state.ScanPage(view, state.Holds, nil, schema.MaxPageSize, holds.IsActive)
-	return slices.ContainsFunc(pairs, func(pair state.Pair) bool {
-		position := holds.ParseKey(pair.Key)
-		return position.ExpiresAt <= endTime && s.hasRoomFor(MustDecode(schema.DecodeHoldView(view.FindHold(position.ID))).Lines)
-	})
-}
-
-// hasRoomFor reports whether returning lines would leave each stock within schema.MaxAmount.
-func (s *Simulation) hasRoomFor(lines []schema.Line) bool {
-	quantities := map[string]int64{}
-	for _, line := range lines {
-		group := s.Layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))
-		var row schema.Row
-		if leader := s.GetLeader(group).Process; leader != nil {
-			if value, exists := leader.Stores[group].MemoryStore.Get(state.Rows, line.SKU); exists {
-				inventory.DecodeValue(&row, value)
-			}
-		}
-		if quantities[string(line.SKU)] += line.Quantity; row.Quantity+quantities[string(line.SKU)] > schema.MaxAmount {
-			return false
-		}
-	}
-	return true
+	return slices.ContainsFunc(pairs, func(pair state.Pair) bool { return holds.ParseKey(pair.Key).ExpiresAt <= endTime })
 }
 
 // linkHoldEnd takes a checkout or a release that names a hold.
@@ -146,6 +124,27 @@ func (c *checker) linkHoldEnd(o *outcome) {
 	}
 	hold.holdEnd = o
 	c.Counters[o.getHoldStatus().String()+" holds"]++
+	for _, sku := range o.request.Names {
+		if c.Counters["write-offs of held units"]++; !c.hasExtremeSupply(sku) {
+			Failf("not conserved: %v has written off its units of %s, whose stock was never near the maximum", o, sku)
+		}
+	}
+}
+
+// hasExtremeSupply reports whether the clients have sent enough units of sku to fill its stock.
+func (c *checker) hasExtremeSupply(sku []byte) bool {
+	var supply float64
+	for _, r := range c.History.Requests {
+		if r.Operation == schema.Adjustment && bytes.Equal(r.Owner, sku) {
+			supply += float64(max(r.Amount, 0))
+		}
+		for _, row := range r.Rows {
+			if bytes.Equal(row.Name, sku) {
+				supply += float64(row.Quantity)
+			}
+		}
+	}
+	return supply > schema.MaxAmount/2
 }
 
 // getHoldStatus takes the end of a hold.

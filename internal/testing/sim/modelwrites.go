@@ -111,6 +111,9 @@ func (o *outcome) describeWrite() linearizability.Write {
 	if r.Operation == schema.Hold {
 		w.ExpiresAt = o.CreatedAt + 1000*r.Amount
 	}
+	for _, sku := range r.Names {
+		w.FullSKUs = append(w.FullSKUs, string(sku))
+	}
 	if r.Operation == schema.Checkout {
 		w.Amount = r.Cart.GetTotal()
 	}

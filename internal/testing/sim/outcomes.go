@@ -56,7 +56,7 @@ func encodeCanonical(r schema.Request) string {
 		r.Cart.Lines = append([]schema.Line{{UnitPrice: r.Refunded.Amount}}, r.Refunded.Lines...)
 	}
 	if r.Cart.Hold != nil {
-		r.Cart.Hold = &schema.HoldReference{Text: r.Cart.Hold.Text}
+		r.Cart.Hold, r.Names = &schema.HoldReference{Text: r.Cart.Hold.Text}, nil
 	}
 	lines := make([]string, len(r.Cart.Lines))
 	for i, line := range r.Cart.Lines {
@@ -147,7 +147,7 @@ func (c *checker) checkKeyedResponses() {
 	}
 	hasFirstResponse := map[*outcome]bool{}
 	for _, call := range c.History.calls {
-		if !call.Operation.IsKeyed() || call.Response.Code == schema.LimitExceeded { // A release's is not stored.
+		if !call.Operation.IsKeyed() {
 			continue
 		}
 		o, response := c.byKey[getScopedKey(&call.Request)], call.Response

@@ -249,16 +249,8 @@ func (w *workload) newKeyedBody() schema.Request {
 }
 
 func (w *workload) addKeyedRequest(body schema.Request) *ClientRequest {
-	w.keyed = append(w.keyed, w.newKeyedRequest(body))
+	w.keyed = append(w.keyed, w.NewOwnedRequest(layout.Order, body))
 	return w.keyed[len(w.keyed)-1]
-}
-
-func (w *workload) newKeyedRequest(body schema.Request) *ClientRequest {
-	r := w.NewOwnedRequest(layout.Order, body)
-	if body.Operation == schema.ReleaseHold && w.extremePercent > 0 {
-		r.ExpectedRefusal = schema.LimitExceeded
-	}
-	return r
 }
 
 func (w *workload) drawKeyedBody() schema.Request {
@@ -318,7 +310,7 @@ func (w *workload) newVariant(original *ClientRequest) *ClientRequest {
 	body := original.Request
 	switch percentile := w.Random.IntN(100); {
 	case body.Operation == schema.ReleaseHold:
-		return w.newKeyedRequest(body)
+		return w.NewOwnedRequest(layout.Order, body)
 	case percentile < 55:
 		body.Cart.Lines = slices.Clone(body.Cart.Lines)
 		slices.Reverse(body.Cart.Lines)

@@ -75,6 +75,8 @@ type Write struct {
 	ExpiresAt int64
 	HasHoldID bool
 	Hold      *Write
+	// FullSKUs are those whose units a release has written off. It found their stock full at some earlier moment.
+	FullSKUs []string
 	// Order, Restock and IsPartial belong to a refund.
 	Order              *Write
 	Restock, IsPartial bool
@@ -135,9 +137,9 @@ func NewSKUTransition(w *Write, sku string) Transition {
 		switch {
 		case w.Operation == Adjustment:
 			return s.changeSupply(w.Code, w.Amount)
-		case w.Operation == Refund && w.Restock, w.Operation == Release:
+		case w.Operation == Refund && w.Restock, w.Operation == Release && !slices.Contains(w.FullSKUs, sku):
 			return s.changeQuantity(w.Code, quantity)
-		case w.Operation == Refund:
+		case w.Operation == Refund, w.Operation == Release:
 			s.WrittenOff = (s.WrittenOff + quantity) & maxAmount
 			return s.changeQuantity(w.Code, 0)
 		}

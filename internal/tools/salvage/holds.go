@@ -33,12 +33,23 @@ func (s *slotMerge) linkHold(a *attempt) {
 	case request.Cart.Hold.IsDetached():
 	case isActive:
 		hold.holdEnd = a
+		s.postWriteOffs(request)
 	case a.operation == schema.ReleaseHold:
 		s.voidRecord(a, "its hold is lost, or has another end")
 	default:
 		request.Cart.Hold.ExpiresAt = 0
 		a.record.Request = request.Append(nil)
 		a.encoded = a.record.Append(nil)
+	}
+}
+
+// postWriteOffs takes the end of a kept hold.
+func (s *slotMerge) postWriteOffs(end *schema.Request) {
+	for _, line := range end.Cart.Lines {
+		if end.WritesOff(line.SKU) {
+			sku := s.getSKU(line.SKU)
+			sku.outflow, sku.writtenOff, sku.isReferenced = sku.outflow+line.Quantity, sku.writtenOff+line.Quantity, true
+		}
 	}
 }
 

@@ -26,7 +26,9 @@ func newPlannedHistory() *plannedHistory {
 func (h *plannedHistory) commit(request schema.Request, subject []byte) *write {
 	spec := operation.FindSpec(request.Operation)
 	if spec.Resolve != nil {
+		fullSKUs := request.Names
 		spec.Resolve(&request, subject)
+		request.Names = fullSKUs
 	}
 	plan := operation.Plan{Spec: spec.Refine(&request), Request: request.Append(nil), Owner: request.Owner}
 	plan.Build(testLayout, &request, subject)
@@ -82,12 +84,15 @@ var operationExamples = map[schema.Operation]func(*plannedHistory){
 			h.commit(refund, schema.AppendOrderView(nil, schema.RefundStatus{}, record.Append(nil))).order = order
 		}
 	},
-	schema.Deposit:     commitAmount(schema.Deposit, "alice"),
-	schema.Withdrawal:  commitAmount(schema.Withdrawal, "alice"),
-	schema.Adjustment:  commitAmount(schema.Adjustment, "tent"),
-	schema.Cancel:      commitAmount(schema.Cancel, "alice"),
-	schema.Hold:        func(h *plannedHistory) { h.hold("hold", 3) },
-	schema.ReleaseHold: func(h *plannedHistory) { h.release(h.hold("hold", 3)) },
+	schema.ReleaseHold: func(h *plannedHistory) {
+		h.release(h.hold("hold", 3))
+		h.commit(schema.Request{Operation: schema.ReleaseHold, Names: [][]byte{[]byte("tent")}}, encodeActiveHold(h.hold("write-off", 2)))
+	},
+	schema.Deposit:    commitAmount(schema.Deposit, "alice"),
+	schema.Withdrawal: commitAmount(schema.Withdrawal, "alice"),
+	schema.Adjustment: commitAmount(schema.Adjustment, "tent"),
+	schema.Cancel:     commitAmount(schema.Cancel, "alice"),
+	schema.Hold:       func(h *plannedHistory) { h.hold("hold", 3) },
 }
 
 // salvageAfter gives salvage the participants from before writes, so that it must derive all their effects.

@@ -11,7 +11,10 @@
 | **A record in the order group. Inventory sees a purchase, and later perhaps a return.** | Chosen. No participant changed. The hold's checkout needs no inventory group, and works while that is down. |
 
 The checkout and the release lock the hold and then read it, as partial refunds do with their order. A release has a key that no client can send, so duplicates, replays, backups and salvage
-needed no case. Releasing a used hold stores a decline under that key, which cost less code than an unstored answer. The one decline that must not be stored is that of a full stock.
+needed no case. Releasing a used hold stores a decline under that key, which cost less code than an unstored answer.
+
+A stock can be refilled to 2^53-1 while units are held. The hold first stayed active until there was room, which a tester showed to block its other lines for ever. Now the release is repeated, writes off
+that SKU's units and records the fact. Declining the refill instead would need a count of held units at inventory.
 
 Participants do not store a hold's request. That would add a row per line on five replicas, only so that salvage could recover a hold that has usually expired by then.
 
@@ -34,7 +37,8 @@ The leader logs the time before which all have ended. After a restore that is 0,
 The first idea was to decline a checkout as soon as its time passed `expires_at`. A later read would then show the hold as active, or would itself need the clock.
 Instead the checkout starts the expiry and is resent. It waits while inventory is down, as any checkout of that SKU does.
 
-One scan would let the holds of a failed inventory group delay all others, so a second one repeats failures. A fixed window of 512 expiries per group bounds their rate by the round trip:
+One scan would let the holds of a failed inventory group delay all others, so a second one repeats failures. They alternate, since a steady stream of expiries starved the second.
+A fixed window of 512 expiries per group bounds their rate by the round trip:
 at 50 ms, four groups would expire 40,000 per second while more could be created. So the window grows with lateness.
 
 An expiry first went through the client's path, which read the hold a second time under its lock. That was 5.5 of the leader's 27 µs. It now tracks the holds that ended during its scan's read.
@@ -52,3 +56,4 @@ Ten nodes and the generator on 16 cores of a shared machine whose load was 25 to
 | 200,000 that expire within 1 s, beside 15,000 checkouts/s | All returned in under 3 s. The p99 per second was 44 to 68 ms, and 24 to 44 otherwise. |
 
 Two requests cost twice one. The rest is the customer's row on five replicas, the read of the hold, and the witness, which also makes a hold take three commits.
+Pruning that row lazily would make an end write-only, for an estimated 12%. It was not built: a customer near 100 holds would cost every replica 100 reads per hold.

@@ -31,7 +31,7 @@ func (l *leader) Decide(concluded *twophase.Attempt) {
 		return
 	}
 	if a.Plan.Spec.ActiveHolds < 0 {
-		a.abortInvalidHoldEnd()
+		l.abortInvalidHoldEnd(a)
 	}
 	if a.Code == schema.PurchaseLimitExceeded && !l.limits.ProveDecline(&a.limitCheck) {
 		a.abortUnprovenDecline()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -56,6 +57,8 @@ type expirer struct {
 	endedDuringRead map[schema.OrderID]bool
 	// running is in the order of their starts.
 	running []runningExpiry
+	// fullSKUs has, for the next release of a hold, the SKUs that have declined its units.
+	fullSKUs map[schema.OrderID][][]byte
 	// request is scratch space.
 	request schema.Request
 }
@@ -106,7 +109,9 @@ func readExpiryPage(view orders.View, start holds.Position, endTime int64) expir
 func (e *expirer) observeCommit(a *twophase.Attempt) {
 	if a.Plan.Spec.ActiveHolds > 0 {
 		e.earliestNew = min(e.earliestNew, a.CreatedAt+a.Plan.HoldExpiry)
-	} else if e.isReading {
+		return
+	}
+	if delete(e.fullSKUs, a.Plan.Order); e.isReading {
 		e.endedDuringRead[a.Plan.Order] = true
 	}
 }
@@ -254,17 +259,27 @@ func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte
 }
 
 // abortInvalidHoldEnd changes the decisions that must not be stored for a hold's checkout or release.
-func (a *attempt) abortInvalidHoldEnd() {
+func (l *leader) abortInvalidHoldEnd(a *attempt) {
 	switch {
 	case a.Code == twophase.AbortCode || a.Code == schema.Cancelled:
 		return
 	case a.Plan.IsLateCheckout(a.CreatedAt):
 		a.Code, a.refusal = twophase.AbortCode, schema.Expired
 	case a.Plan.Spec.Operation == schema.ReleaseHold && a.Code != schema.OK && a.Code != schema.HoldNotActive:
-		// The stock has no room for the units. A stored decline would use up the hold's only key.
-		a.Code, a.refusal = twophase.AbortCode, a.Code
+		// A stored decline would use up the hold's only key. The gateway or the retry scan starts the release again.
+		if a.Code == schema.LimitExceeded {
+			l.expirer.addFullSKU(a.Plan.Order, a.SKU)
+		}
+		a.Code, a.refusal = twophase.AbortCode, schema.Expired
 	default:
 		return
 	}
 	a.transaction.MarkDecided()
+}
+
+func (e *expirer) addFullSKU(hold schema.OrderID, sku []byte) {
+	if e.fullSKUs == nil {
+		e.fullSKUs = map[schema.OrderID][][]byte{}
+	}
+	e.fullSKUs[hold] = append(e.fullSKUs[hold], bytes.Clone(sku))
 }

@@ -83,10 +83,16 @@ func planRelease(plan *Plan, request *schema.Request, subject []byte) {
 	if state := schema.ReadHoldState(&reader); state.Status != schema.HoldActive {
 		request.Cart.Hold.UsedBy = state.EndedBy
 		plan.Decline, plan.Request = schema.HoldNotActive, request.Append(nil)
+	} else if len(request.Names) > 0 {
+		plan.Request = request.Append(nil)
 	}
 	plan.MinCreatedAt, plan.PurchasedAt = request.Cart.Hold.CreatedAt, request.Cart.Hold.CreatedAt
 	for _, line := range request.Cart.Lines {
-		plan.AddLine(commit.Return, schema.Line{SKU: line.SKU, Quantity: line.Quantity})
+		kind := commit.Return
+		if request.WritesOff(line.SKU) {
+			kind = commit.WriteOff
+		}
+		plan.AddLine(kind, schema.Line{SKU: line.SKU, Quantity: line.Quantity})
 	}
 }
 

@@ -66,7 +66,7 @@ func NormalizeRequest(encoded []byte) []byte {
 		request.Refunded = nil
 	}
 	if hold := request.Cart.Hold; hold != nil {
-		*hold = schema.HoldReference{Text: hold.Text}
+		*hold, request.Names = schema.HoldReference{Text: hold.Text}, nil
 	}
 	slices.SortFunc(lines, schema.Line.Compare)
 	return request.Append(nil)

@@ -97,20 +97,31 @@ func TestManyHoldsExpireOnTimeAfterFailover(t *testing.T) {
 	})
 }
 
-func TestExpiryWaitsForStoppedWritesAndForRoomInTheStock(t *testing.T) {
+func TestHoldEndsAlthoughStockIsFull(t *testing.T) {
+	for _, expected := range []schema.HoldStatus{schema.HoldReleased, schema.HoldExpired} {
+		sim.RunScenario(t, func(s *sim.Scenario) {
+			other := schema.Row{Name: []byte("other"), Quantity: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
+			s.Execute(s.NewSKUCreation(other))
+			request := s.NewHold("hold", 3, 2)
+			request.Cart.Lines = append(request.Cart.Lines, schema.Line{SKU: other.Name, Quantity: 1})
+			hold := s.AwaitHold(request)
+			s.AdjustStock(other.Name, "fill", schema.MaxAmount)
+			if expected == schema.HoldReleased {
+				s.AwaitOutcome(s.Send(s.NewRelease(hold)), schema.OK)
+			} else {
+				s.RunFor(3 * time.Second)
+			}
+			s.RequireHoldStatus(hold, expected)
+			s.RequireStock(sim.InitialStock)
+			s.AwaitOutcome(s.Send(s.NewHoldCheckout("order", hold)), schema.HoldNotActive)
+			s.AwaitOutcome(s.Send(s.NewRelease(hold)), schema.OK)
+		})
+	}
+}
+
+func TestExpiryWaitsForStoppedWrites(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		hold := s.AwaitHold(s.NewHold("hold", 3, 1))
-		s.AdjustStock(sim.SKUName, "fill", schema.MaxAmount-sim.InitialStock+1)
-		release := s.NewRelease(hold)
-		release.ExpectedRefusal = schema.LimitExceeded
-		sim.RequireEqual("the code of the release", s.Execute(release).Code, schema.LimitExceeded)
-		s.RunFor(2 * time.Second)
-		s.RequireHoldStatus(hold, schema.HoldActive)
-		s.AdjustStock(sim.SKUName, "remove", -1)
-		s.RunFor(time.Second)
-		s.RequireStock(schema.MaxAmount)
-
-		hold = s.AwaitHold(s.NewHold("second hold", 3, 1))
 		stopped := s.Maintain(sim.OrderGroup, schema.Maintenance{Action: schema.StopWrites})
 		s.RunFor(2 * time.Second)
 		s.RequireHoldStatus(hold, schema.HoldActive)
@@ -125,16 +136,15 @@ func TestSteadyExpiriesDoNotStarveFailedOne(t *testing.T) {
 		other := schema.Row{Name: []byte("other"), Quantity: sim.InitialStock, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
 		s.Execute(s.NewSKUCreation(other))
 		blocked := s.AwaitHold(s.NewHold("hold", 1, 3))
-		s.AdjustStock(sim.SKUName, "fill", schema.MaxAmount-sim.InitialStock+1)
+		s.AdjustStock(sim.SKUName, "fill", schema.MaxAmount-sim.InitialStock+1) // Its first expiry fails.
+
 		for i := range 600 { // They expire from the second 2 to the second 5, one every 5 ms.
 			cart := schema.Cart{Lines: []schema.Line{{SKU: other.Name, Quantity: 1}}}
 			s.Schedule(time.Duration(i)*5*time.Millisecond, func() {
 				s.SubmitAt(s.Client, sim.OrderGroup, schema.Request{Operation: schema.Hold, Owner: fmt.Append(nil, i), Key: []byte("key"), Cart: cart, Amount: 2})
 			})
 		}
-		s.RunFor(3500 * time.Millisecond)
-		s.AdjustStock(sim.SKUName, "remove", -1)
-		s.RunFor(time.Second)
+		s.RunFor(4 * time.Second)
 		s.RequireHoldStatus(blocked, schema.HoldExpired)
 	})
 }
