@@ -29,8 +29,10 @@ const (
 	// A small heap grows to minHeapGoal between collections, by at most maxGCPercent. A step in load would otherwise keep
 	// the collector running, and a heap with a full retained log is larger anyway.
 	minHeapGoal, maxGCPercent = 192 << 20, 400
-	// A cycle delays requests for tens of milliseconds, so a heap that fills quickly grows until cycles are minGCInterval apart.
-	minGCInterval, maxGrowthBytes = 3 * time.Second, 600 << 20
+	// A cycle delays requests for as long as it scans. A heap that fills quickly grows until it scans maxScannedBytes per sample.
+	maxScannedBytes, maxGrowthBytes = 16 << 20, 600 << 20
+	// maxGrowthStepBytes spreads the first touches of pages, which can take 15 µs each in a virtual machine.
+	maxGrowthStepBytes = 48 << 20
 )
 
 // getResidentLimit returns the process's budget in bytes. getContainerLimit fails outside a cgroup with a memory limit.
@@ -109,16 +111,17 @@ type gcPacer struct {
 	growthBytes int64
 }
 
-func readHeapBytes() (liveBytes, allocatedBytes int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+func readHeapBytes() (liveBytes, scannableBytes, allocatedBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
 }
 
-// computeGCPercent changes the room slowly, because the first touch of a page is dear, and the runtime releases unused ones.
-func (p *gcPacer) computeGCPercent(liveBytes, allocatedBytes int64) int {
-	neededBytes := (allocatedBytes - p.allocatedBytes) * int64(minGCInterval/memoryCheckInterval)
-	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), p.growthBytes+minHeapGoal, maxGrowthBytes)
+// computeGCPercent lowers the room slowly, because the runtime releases unused pages.
+func (p *gcPacer) computeGCPercent(liveBytes, scannableBytes, allocatedBytes int64) int {
+	neededBytes := (allocatedBytes - p.allocatedBytes) * scannableBytes / maxScannedBytes
+	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes)
+	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), limitBytes)
 	return int(min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/max(liveBytes, 1), 100), maxGCPercent))
 }
 

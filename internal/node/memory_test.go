@@ -80,18 +80,18 @@ func TestRowCachesLeaveRoomForHeapBelowKernelLimit(t *testing.T) {
 	}
 }
 
-func TestHeapGrowsWithAllocationRate(t *testing.T) {
+func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 	const liveBytes = 200 << 20
 	var pacer gcPacer
 	var allocatedBytes int64
 	for _, phase := range []struct {
-		bytesPerSample  int64
-		expectedPercent int
-	}{{10 << 20, 100}, {100 << 20, 150}, {1 << 30, 300}, {10 << 20, 100}} {
+		bytesPerSample, scannableBytes int64
+		expectedPercent                int
+	}{{10 << 20, 48 << 20, 100}, {300 << 20, 4 << 20, 100}, {100 << 20, 48 << 20, 150}, {1 << 30, 48 << 20, 300}, {10 << 20, 48 << 20, 100}} {
 		percent := 0
 		for range 60 {
 			allocatedBytes += phase.bytesPerSample
-			percent = pacer.computeGCPercent(liveBytes, allocatedBytes)
+			percent = pacer.computeGCPercent(liveBytes, phase.scannableBytes, allocatedBytes)
 		}
 		if percent != phase.expectedPercent {
 			t.Errorf("%d bytes per sample gave GOGC %d, expected %d", phase.bytesPerSample, percent, phase.expectedPercent)
