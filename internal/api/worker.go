@@ -13,6 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/base/freelist"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -39,7 +40,7 @@ type worker struct {
 	exchange     exchange
 	response     protocol.Response
 	metrics      metrics.Buffer
-	freeRequests protocol.FreeList[pendingRequest]
+	freeRequests freelist.List[pendingRequest]
 	// batchSubmissions go to the gateway of loop, whose credit and flood state they share with waitingBatches.
 	submissions, batchSubmissions []*gateway.Submission
 	finishing                     []*pendingRequest

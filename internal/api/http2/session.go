@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/base/freelist"
 	"heathmoor.example/checkoutdb/internal/base/streamtable"
 )
 
@@ -30,7 +31,7 @@ type Pool struct {
 	head   parsedHead
 	// decoded holds the Huffman-coded strings of the current header block.
 	decoded     []byte
-	freeStreams protocol.FreeList[stream]
+	freeStreams freelist.List[stream]
 }
 
 // NewPool returns a Pool whose Sessions enforce limits.

@@ -15,7 +15,8 @@ const (
 	// maxSpareBlockCount covers the calls that one round completes.
 	maxSpareBlockCount = 32
 	// responseChunkSize is the number of responses whose cache misses overlap.
-	responseChunkSize = 32
+	responseChunkSize     = 32
+	sweepPrefetchDistance = 16
 )
 
 type callBlock [callBlockSize]pendingCall
@@ -44,6 +45,12 @@ func (q *callQueue) findPending(id uint64) *pendingCall {
 		return p
 	}
 	return nil
+}
+
+func (q *callQueue) prefetchSubmission(id uint64) {
+	if p := q.findPending(id); p != nil {
+		cpucache.PrefetchValue(p.submission)
+	}
 }
 
 // addCall returns a zero call.

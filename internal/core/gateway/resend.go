@@ -125,6 +125,7 @@ func (g *Gateway) sweepCalls() {
 		if g.now-p.startedAt < refusalDelay { // Nothing is due sooner, and under load most calls are younger.
 			return
 		}
+		g.prefetchSubmission(id + sweepPrefetchDistance)
 		if g.isHeldByLeader(p) {
 			continue
 		}

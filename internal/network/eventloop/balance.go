@@ -36,7 +36,6 @@ func (s *Scheduler) balanceLoad(now time.Time) {
 	s.changePlacement(func(planner *placement.Planner) {
 		for index, l := range s.loops {
 			if l.isBlocked.Load() {
-				b.percents[index] = 100
 				planner.IsolateLoop(index)
 			}
 		}

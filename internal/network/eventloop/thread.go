@@ -36,7 +36,7 @@ type thread struct {
 	// stepNumber is odd while the thread is in a step of steppingLoop, which is not the primary Loop.
 	// Whoever makes it even again owns the thread.
 	stepNumber   atomic.Uint64
-	steppingLoop *Loop
+	steppingLoop atomic.Pointer[Loop]
 }
 
 func (t *thread) wake() {
@@ -199,7 +199,7 @@ func (t *thread) runStep(l *Loop, step func(*Loop)) {
 	l.now = t.now
 	isWatched, number := l.index != 0, uint64(0)
 	if isWatched {
-		t.steppingLoop = l
+		t.steppingLoop.Store(l)
 		number = t.stepNumber.Add(1)
 	}
 	step(l)

@@ -67,14 +67,17 @@ func (s *Scheduler) runWatchdog() {
 func (s *Scheduler) takeOverThread(t *thread, stepNumber uint64) {
 	s.watchdog.mutex.Lock()
 	defer s.watchdog.mutex.Unlock()
-	if !t.stepNumber.CompareAndSwap(stepNumber, stepNumber+1) {
+	blocked := t.steppingLoop.Load()
+	if t.stepNumber.Load() != stepNumber {
 		return
 	}
-	blocked := t.steppingLoop
+	s.changePlacement(func(planner *placement.Planner) { planner.IsolateLoop(blocked.index) })
+	// Without a move the Loop is alone and delays no other. On a starved machine, most long steps are of this kind.
+	if !t.hasMoves.Load() || !t.stepNumber.CompareAndSwap(stepNumber, stepNumber+1) {
+		return
+	}
 	blocked.isBlocked.Store(true)
 	t.removeLoop(blocked)
-	s.changePlacement(func(planner *placement.Planner) { planner.IsolateLoop(blocked.index) })
-	t.hasMoves.Store(true) // It may have no Loop left.
 	for _, l := range t.loops {
 		l.isPending.Store(true) // The interrupted iteration may have been about to start a round.
 	}

@@ -33,8 +33,8 @@ type loop struct {
 	percent, peakPercent int
 	meanPercent          float64
 	// heldWindowCount is the number of windows for which its thread is not merged.
-	heldWindowCount int
-	prefersShared   bool
+	heldWindowCount          int
+	prefersShared, isBlocked bool
 }
 
 // thread sums the loops of one thread.
@@ -70,13 +70,13 @@ func (p *Planner) CountThreads() (count int) {
 	return count
 }
 
-// IsolateLoop gives a blocked loop a thread of its own.
+// IsolateLoop gives a blocked loop a thread of its own. It counts as fully loaded in the current window.
 func (p *Planner) IsolateLoop(loopIndex int) {
 	l := &p.loops[loopIndex]
 	if p.threads[l.thread].loopCount > 1 {
 		l.thread = p.findFreeThread()
 	}
-	l.heldWindowCount = holdWindowCount
+	l.heldWindowCount, l.isBlocked = holdWindowCount, true
 	p.sumThreads()
 }
 
@@ -85,6 +85,9 @@ func (p *Planner) Rebalance(percents []int) {
 	for i := range p.loops {
 		l := &p.loops[i]
 		l.percent, l.heldWindowCount = percents[i], max(l.heldWindowCount-1, 0)
+		if l.isBlocked {
+			l.percent, l.isBlocked = 100, false
+		}
 		l.peakPercent = max(l.percent, l.peakPercent*(peakDecayDivisor-1)/peakDecayDivisor)
 		l.meanPercent += (float64(l.percent) - l.meanPercent) / meanWindowCount
 	}
