@@ -77,6 +77,7 @@ func (f *File) LoadFilter() error {
 	defer input.close()
 	for i := range f.index.partitions {
 		p := &f.index.partitions[i]
+		input.windowEnd = p.filterOffset + int64(p.lineCount)*lineSize
 		lines, err := f.readLines(&input, p.filterOffset, p.lineCount)
 		if err != nil {
 			offheap.FreeSlice(filter)

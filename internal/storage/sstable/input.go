@@ -49,6 +49,8 @@ type input struct {
 	transferBuffer *[transferSize]byte
 	window         []byte
 	windowOffset   int64
+	// windowEnd, unless it is 0, is the offset beyond which the next window is not needed.
+	windowEnd int64
 }
 
 func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
@@ -93,6 +95,9 @@ func (in *input) moveWindow(f *File, offset int64) error {
 	in.windowOffset = offset &^ (directAlignment - 1)
 	return in.task.RunBlocking(func() error {
 		read, isWindowCached, windowSize := f.handle.readAt, false, int(min(transferSize, f.Size-in.windowOffset))
+		if in.windowEnd > 0 {
+			windowSize = min(windowSize, int(in.windowEnd-in.windowOffset))
+		}
 		if in.mode == Sequential {
 			f.handle.useIfOpen(func(file vfs.File) { isWindowCached = isCached(file.Fd(), in.windowOffset, windowSize) })
 		}
@@ -102,7 +107,7 @@ func (in *input) moveWindow(f *File, offset int64) error {
 				read = func(buffer []byte, offset int64) (int, error) { return readDirect(direct, buffer, offset, windowSize) }
 			}
 		}
-		size, err := read(in.transferBuffer[:], in.windowOffset)
+		size, err := read(in.transferBuffer[:(windowSize+directAlignment-1)&^(directAlignment-1)], in.windowOffset)
 		in.window = in.transferBuffer[:size]
 		return err
 	})
