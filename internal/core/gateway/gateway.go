@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/base/freelist"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -74,9 +75,10 @@ type Gateway struct {
 	requester *rpc.Requester
 	round     round
 	// responder answers the calls that this node relays.
-	responder  *rpc.Responder
-	waitSender *rpc.WaitSender
-	duplicates rpc.DuplicateFilter
+	responder        *rpc.Responder
+	freeRelayedCalls freelist.List[relayedCall]
+	waitSender       *rpc.WaitSender
+	duplicates       rpc.DuplicateFilter
 
 	// clock and now are the time of the current Receive or Flush.
 	epoch, clock time.Time

@@ -48,14 +48,30 @@ func (g *Gateway) startRelayedCalls(from layout.NodeID, reader *codec.Reader) {
 		if g.isIsolated || int(request.Group) >= len(g.groups) {
 			continue
 		}
-		calls := []Call{{Group: request.Group, Request: request.Body}}
-		timeout := min(request.GetRemainingTime(g.clock), copyLifetime)
-		g.startCalls(&Submission{Calls: calls, Timeout: timeout, origin: &request.Caller, OnDone: func() {
-			response := calls[0].Response
-			if response.Code == schema.Unavailable { // Only this copy has timed out.
-				response.Code = schema.Expired
-			}
-			g.responder.Respond(request.Caller, response)
-		}}, request.Priority)
+		r := g.freeRelayedCalls.Take()
+		if r.gateway == nil {
+			r.gateway, r.Calls, r.origin, r.OnDone = g, r.callArray[:], &r.caller, r.respond
+		}
+		r.callArray[0], r.caller = Call{Group: request.Group, Request: request.Body}, request.Caller
+		r.Timeout = min(request.GetRemainingTime(g.clock), copyLifetime)
+		g.startCalls(&r.Submission, request.Priority)
 	}
+}
+
+// relayedCall is another gateway's call. It is reused with its bound OnDone.
+type relayedCall struct {
+	Submission
+	gateway   *Gateway
+	caller    rpc.Caller
+	callArray [1]Call
+}
+
+func (r *relayedCall) respond() {
+	response := r.callArray[0].Response
+	if response.Code == schema.Unavailable { // Only this copy has timed out.
+		response.Code = schema.Expired
+	}
+	r.gateway.responder.Respond(r.caller, response)
+	r.callArray[0] = Call{}
+	r.gateway.freeRelayedCalls.Put(r)
 }

@@ -8,11 +8,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // A leader asks gateways to send through its followers once maxDirectCount messages have come from outside its group
 // within a fanInInterval. Reading and answering them takes a quarter of a small machine's core (journal/experiments/performance/fan-in.md).
+// The gateways of one node share a connection, so it counts once per message.RoundInterval. The smallest cluster then never relays.
 const (
 	fanInInterval  = 100 * time.Millisecond
 	maxDirectCount = 300
@@ -28,6 +30,8 @@ type Server struct {
 	queue       admission.Queue[Request]
 	directCount int
 	intervalEnd time.Time
+	// countedRounds has, by node, the number of the last message.RoundInterval in which it was counted.
+	countedRounds []int64
 	// chunk is scratch space.
 	chunk []Request
 }
@@ -53,13 +57,7 @@ func NewServer(group *layout.Group, responder *Responder, start func(now time.Ti
 
 // Receive takes the rest of a Requests message.
 func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader) {
-	if !now.Before(s.intervalEnd) {
-		s.intervalEnd, s.directCount = now.Add(fanInInterval), 0
-	}
-	if s.group.FindMember(from) < 0 {
-		s.directCount++
-	}
-	s.responder.needsRelay = s.directCount > maxDirectCount
+	s.countMessage(now, from)
 	for request := range ReadRequests(from, reader) {
 		cpucache.PrefetchAhead(request.Body)
 		s.queue.Prefetch(request.Body)
@@ -68,6 +66,22 @@ func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader
 		}
 	}
 	s.addChunk(now)
+}
+
+func (s *Server) countMessage(now time.Time, from layout.NodeID) {
+	if !now.Before(s.intervalEnd) {
+		s.intervalEnd, s.directCount = now.Add(fanInInterval), 0
+	}
+	if s.group.FindMember(from) < 0 {
+		for len(s.countedRounds) <= int(from) {
+			s.countedRounds = append(s.countedRounds, 0)
+		}
+		if round := now.UnixNano() / int64(message.RoundInterval); s.countedRounds[from] != round {
+			s.countedRounds[from] = round
+			s.directCount++
+		}
+	}
+	s.responder.needsRelay = s.directCount > maxDirectCount
 }
 
 func (s *Server) addChunk(now time.Time) {

@@ -36,3 +36,9 @@ HTTP/1.1 connections between loops, which could gain the remaining 5%.
 
 A point read allocated its decoded request and five closures, about 700 bytes. Reads now wait undecoded in one queue, and reuse the objects of the previous read.
 This was not timed by itself. What remains, 5% of all samples in the retail mix, is the dependent cache misses of the lookups.
+
+## No relays in the smallest cluster
+
+A leader asks for [relays](../../experiments/performance/fan-in.md) above 3,000 outside messages per second, which assumed one gateway per node and rounds of 6 ms.
+With rounds of 2 ms, five nodes with two gateways each exceed it. A profile of a sell-out on ten nodes had relayed calls, each with a further hop and round.
+A node now counts once per 2 ms, since its gateways share a connection. A relayed call is also pooled, instead of four allocations. Neither was timed by itself.
