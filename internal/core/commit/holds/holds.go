@@ -104,7 +104,7 @@ func (w *Writer) Write(hold *schema.HoldView, skus index.SKUFilter) {
 	}
 	w.Store.Put(state.CustomerHolds, hold.Customer, w.buffer)
 	if isEnd || !hasCounterpart {
-		w.buffer = hold.HoldState.Append(Position{hold.ExpiresAt, hold.ID}.AppendKey(w.buffer[:0]))
+		w.buffer = hold.Append(Position{hold.ExpiresAt, hold.ID}.AppendKey(w.buffer[:0]))
 		w.Store.Put(state.Holds, w.buffer[:keySize], w.buffer[keySize:])
 	}
 }
