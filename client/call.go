@@ -118,7 +118,7 @@ func (c *call) HandleStall(isSilent bool) error {
 	}
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
-	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-c.exchange.StartedAt >= electionTimeout)
+	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-max(c.exchange.StartedAt, time.Duration(c.node.answeredAt.Load())) >= electionTimeout)
 	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy || c.isForwarderStalled()
 	switch {
 	case !isSuspect, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
@@ -164,6 +164,8 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 	isDeposed := errors.Is(err, errLeaderChanged)
 	if !isShed {
 		c.node.recordFailure(c.exchange.StartedAt, err)
+	} else if c.wasLeader && err == nil {
+		c.node.recordAnswer(response.ReceivedAt)
 	}
 	c.group.refreshes.request()
 	now := httpclient.Now()

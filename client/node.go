@@ -29,7 +29,8 @@ type node struct {
 	host, bulkHost *httpclient.Host
 
 	health atomic.Int32
-	// answeredAt is the time of the last final answer to a call.
+	// answeredAt is the time of the last final answer to a call, or of a 429 as a leader. An overloaded leader is working,
+	// and the other members would only add the cost of forwarding to it.
 	answeredAt atomic.Int64
 	// expectedLatency is 0 until the node has answered. hasTrial lets one call measure a node that seems slow.
 	expectedLatency atomic.Int64
@@ -124,7 +125,8 @@ func (h *pollHandler) HandleStall(isSilent bool) error {
 	if h.node.client.isClosed.Load() {
 		return ErrClosed
 	}
-	if isSilent && httpclient.Now()-h.startedAt >= electionTimeout { // The node may be a leader.
+	// The node may be a leader, and may be busy with its other connections.
+	if isSilent && httpclient.Now()-max(h.startedAt, time.Duration(h.node.answeredAt.Load())) >= electionTimeout {
 		h.node.setHealth(unreachable)
 	}
 	return nil
