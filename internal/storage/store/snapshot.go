@@ -111,12 +111,14 @@ func (s *stagedSnapshot) Discard() {
 }
 
 // ReadSnapshot stages a stream from WriteSnapshot, and reads nothing beyond its end.
-func (t *tree) ReadSnapshot(r io.Reader) (state.Snapshot, error) {
-	snapshot := &stagedSnapshot{tree: t}
+// Its installation waits for the current checkpoint, which is therefore no longer paced.
+func (s *Store) ReadSnapshot(r io.Reader) (state.Snapshot, error) {
+	snapshot := &stagedSnapshot{tree: s.tree}
 	if err := snapshot.readRounds(r); err != nil {
 		snapshot.Discard()
 		return nil, fmt.Errorf("receive a snapshot: %w", err)
 	}
+	s.isSaveUrgent.Store(true)
 	return snapshot, nil
 }
 

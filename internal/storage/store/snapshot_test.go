@@ -110,3 +110,22 @@ func (l *roundLink) Write(data []byte) (int, error) {
 	l.onRoundEnd()
 	return l.stream.Write(data)
 }
+
+// The leader would otherwise send the snapshot again every 1.5 s, for as long as the checkpoint takes.
+func TestReceivedSnapshotEndsPacingOfCheckpoint(t *testing.T) {
+	source, destination := openTestStore(t, vfs.NewMem(), Options{}), openTestStore(t, vfs.NewMem(), Options{})
+	newCheckoutWorkload(source).applyOrder(0)
+	startCheckpoint(source, state.Checkpoint{Index: 2})
+	waitForSave(source)
+	var stream bytes.Buffer
+	requireNoError(t, source.WriteSnapshot(t.Context(), &stream))
+	destination.SaveCheckpoint(state.Checkpoint{Index: 1})
+	wasUrgent := destination.isSaveUrgent.Load()
+	snapshot, err := destination.ReadSnapshot(&stream)
+	requireNoError(t, err)
+	if isUrgent := destination.isSaveUrgent.Load(); wasUrgent || !isUrgent {
+		t.Errorf("isSaveUrgent is %t before the snapshot and %t after it, expected false and true", wasUrgent, isUrgent)
+	}
+	waitForSave(destination)
+	installSnapshot(destination, snapshot)
+}
