@@ -3,12 +3,14 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +25,11 @@ type fakeNode struct {
 	name string
 	// A stalled node answers PING frames, but no request. A paused one writes nothing.
 	isStalled, isPaused atomic.Bool
+	// An overloaded one sheds every checkout but that with unansweredKey, and is too slow for a probe.
+	isOverloaded atomic.Bool
 }
+
+const unansweredKey = "unanswered"
 
 type pausableListener struct {
 	net.Listener
@@ -67,6 +73,10 @@ func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 			switch {
 			case r.URL.Path == "/v1/routing":
 				_ = json.NewEncoder(w).Encode(cluster.routing.Load())
+			case n.isOverloaded.Load() && (r.URL.Path == "/readyz" || strings.Contains(r.Header.Get("Idempotency-Key"), unansweredKey)):
+				<-r.Context().Done()
+			case n.isOverloaded.Load():
+				answerCheckouts(func(string) (int, string) { return http.StatusTooManyRequests, formatProblem("overloaded") })(w, r)
 			case r.Method == http.MethodGet:
 				_, _ = fmt.Fprint(w, body)
 			default:
@@ -341,4 +351,23 @@ func TestCallsToBusyLeaderGoThroughWorkingFollower(t *testing.T) {
 	}
 	follower.isStalled.Store(true)
 	waitForServingNode(t, c, leader)
+}
+
+func TestTimeoutDoesNotMoveCallsFromLeaderThatSheds(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	leader := cluster.nodes[0]
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL}, RetryTimeout: time.Nanosecond})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	leader.isOverloaded.Store(true)
+	var hasTimedOut atomic.Bool
+	c.Submit(&client.Submission{Request: newCheckout(unansweredKey), OnReply: func(client.Reply) { hasTimedOut.Store(true) }})
+	for isLast := false; !isLast; {
+		isLast = hasTimedOut.Load()
+		if _, err := c.Checkout(t.Context(), newCheckout("key")); !errors.Is(err, client.Overloaded) {
+			t.Fatalf("a checkout has the error %v, expected the leader's 429", err)
+		}
+	}
 }
