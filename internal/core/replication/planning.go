@@ -46,7 +46,7 @@ func (s *replicaSet) updateView() *placement.View {
 		s.view.Members[member] = placement.Member{Condition: s.GetCondition(member), Rank: s.groups[0].getAnnouncedRank(s.groups[0].FindMember(s.members[member]))}
 	}
 	for _, g := range s.groups {
-		s.view.Groups = append(s.view.Groups, placement.Group{Group: g.Group, Leader: g.getPlannedLeader()})
+		s.view.Groups = append(s.view.Groups, placement.Group{Group: &s.host.Layout.Groups[g.ID], Leader: g.getPlannedLeader()})
 	}
 	return &s.view
 }

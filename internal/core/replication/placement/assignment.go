@@ -83,6 +83,9 @@ func (a *assignment) load(view *View, reports *[layout.ReplicaCount]Report) {
 
 // getWeight assumes that keys are spread evenly over the slots.
 func getWeight(group *layout.Group) float64 {
+	if group.State != layout.ActiveGroup { // It serves no checkouts.
+		return 1
+	}
 	slotCount := float64(max(group.EndSlot-group.FirstSlot, 1))
 	if group.Kind == layout.Inventory {
 		return inventoryWeight * slotCount
@@ -165,9 +168,10 @@ func (a *assignment) markReceivers(means *[layout.ReplicaCount]meanUtilization) 
 	}
 }
 
-// isWorthTransfer requires a measured imbalance for a move between two leaders. It would lengthen a failover's backlog.
+// isWorthTransfer requires a measured imbalance for a move between two leaders. It would lengthen a failover's backlog,
+// and with a zone down, every commit waits for the busiest member.
 func isWorthTransfer(source, target *memberLoad) bool {
-	isImbalanced := source.utilization >= busyPercent && target.utilization <= source.utilization-minHeadroomPercent
+	isImbalanced := source.utilization >= busyPercent+minHeadroomPercent && target.utilization <= source.utilization-minHeadroomPercent
 	return target.isIdle || isImbalanced && (target.isSettled && source.isSettled || target.groupCount == 0)
 }
 

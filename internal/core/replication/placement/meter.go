@@ -20,7 +20,7 @@ const (
 // is the process's share of its CPU quota.
 type meter struct {
 	sensors           liveness.Sensors
-	sampledAt         time.Duration
+	now, sampledAt    time.Duration
 	cpuTime, idleTime time.Duration
 	// sampleCount counts the consecutive readings of idleTime.
 	sampleCount int
@@ -29,8 +29,9 @@ type meter struct {
 	share       float64
 }
 
-func (m *meter) tick(now time.Duration, isSetActive bool) {
-	elapsed := now - m.sampledAt
+func (m *meter) tick(tickDuration time.Duration, isSetActive bool) {
+	m.now += tickDuration
+	now, elapsed := m.now, m.now-m.sampledAt
 	if m.sensors.CoreCount == 0 || elapsed < sampleInterval {
 		return
 	}

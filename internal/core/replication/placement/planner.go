@@ -79,12 +79,14 @@ func NewPlanner(sensors liveness.Sensors, self int) *Planner {
 
 // Tick measures the load and updates the plan. committedBytes is the growth of the set's logs since the last one.
 func (p *Planner) Tick(elapsed time.Duration, view *View, committedBytes int) {
+	wallTime := elapsed
+	elapsed = min(elapsed, sampleInterval) // A pause of this process is no evidence of lasting load, or of its absence.
 	p.now += elapsed
 	own, isSetActive := &p.reports[p.self], false
 	for member, m := range view.Members {
 		isSetActive = isSetActive || p.reports[member].isActive && m.Condition < liveness.Ineligible
 	}
-	p.meter.tick(p.now, isSetActive)
+	p.meter.tick(wallTime, isSetActive)
 	own.isActive, own.utilization = p.meter.isActive, p.meter.getPercent()
 	own.isExcluded = p.now < p.replacedAt+p.exclusion
 	p.assignment.load(view, &p.reports)

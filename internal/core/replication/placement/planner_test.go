@@ -147,7 +147,7 @@ func TestMembersThatShareCoresKeepOneLeader(t *testing.T) {
 
 func TestSurvivorsAgreeOnSuccessorsAndKeepInventoryAlone(t *testing.T) {
 	s := newOrderSet()
-	s.load = 1.4
+	s.load = 1.5
 	s.runFor(time.Second)
 	s.view.Members[0].Condition, s.view.Members[1].Condition = liveness.Ineligible, liveness.Degraded
 	for _, observer := range []int{2, 3, 4} {
@@ -202,5 +202,18 @@ func TestExclusionGrowsWithEachReplacement(t *testing.T) {
 		if s.runFor(4 * liveness.TickInterval); !wasExcluded || s.planners[1].reports[0].isExcluded {
 			t.Fatalf("the exclusion did not last %v", expected)
 		}
+	}
+}
+
+func TestPausedLeaderDoesNotEndSpreading(t *testing.T) {
+	s := newOrderSet()
+	s.load = 0.7
+	s.runFor(time.Second)
+	for member := range s.view.Members {
+		s.planners[0].reports[member].utilization = 1
+	}
+	s.idleTimes[0] += 2 * packDelay
+	if s.planners[0].Tick(2*packDelay, &s.view, 0); !s.planners[0].IsSpread() {
+		t.Error("the groups return to one leader after a pause of a member")
 	}
 }
