@@ -42,6 +42,8 @@ func (g *raftGroup) queueAppend(member int, m *pb.Message) {
 		}
 	case len(m.Entries) > 0 && g.log.countBytes(m.GetIndex(), lastIndex) <= minWindowBytes:
 		s.sentIndex = m.GetIndex() // Until a follower's first answer, raft repeats its append for each heartbeat.
+		// If earlier entries were lost, they fill the catch-up's window until a rejection, so that append would never leave.
+		s.needsProbe = s.needsProbe || s.isCatchingUp && s.acknowledgedIndex < s.sentIndex
 	// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
 	// the index from the next append or heartbeat anyway, so only the probes for lost messages are sent.
 	case len(m.Entries) > 0 || p.canProbe:

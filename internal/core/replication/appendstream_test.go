@@ -221,3 +221,19 @@ func TestCatchUpWindowFollowsQueueOfLink(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchUpProbesAfterRaftHasSkippedLostEntries(t *testing.T) {
+	f := newStreamFixture()
+	for range 20 {
+		f.propose(initialWindowBytes/4, 2, 3)
+	}
+	f.commit(2, 3)
+	f.offerEntries(1, 0)
+	f.flushAfter(0)
+	f.propose(1, 1, 2, 3)
+	f.offerEntries(1, 20) // The follower has restarted, so raft probes at the end of an idle log.
+	f.flushAfter(TickInterval)
+	if f.sentIndexes[1] < 20 {
+		t.Fatalf("the last append ends at index %d, expected one that a follower without entry 20 rejects", f.sentIndexes[1])
+	}
+}
