@@ -4,8 +4,8 @@ package httpclient
 // as its load needs. Each takes the requests of few groups, so that the server's thread passes few, large batches on.
 
 const (
-	// targetLoad is the number of operations in progress on a connection, at about 35,000 checkouts/s.
-	targetLoad          = 512
+	// targetLoad is the number of operations in progress on a connection, at about 50,000 checkouts/s.
+	targetLoad          = 1024
 	maxSpreadShift      = 3
 	maxHTTP2Connections = 1 << maxSpreadShift
 	// minLoadDivisor keeps the swings of normal rounds from changing the number of connections.
