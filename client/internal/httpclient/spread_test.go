@@ -31,7 +31,7 @@ func TestSpreadFollowsLoad(t *testing.T) {
 	for _, step := range []struct {
 		load          int64
 		expectedShift int32
-	}{{500, 0}, {1500, 2}, {600, 2}, {100_000, 3}, {0, 2}, {0, 1}, {0, 0}, {0, 0}} {
+	}{{targetLoad, 0}, {3 * targetLoad, 2}, {targetLoad + 1, 2}, {100_000, 3}, {0, 2}, {0, 1}, {0, 0}, {0, 0}} {
 		if shift = computeSpreadShift(shift, step.load); shift != step.expectedShift {
 			t.Fatalf("the load %d gave the shift %d, expected %d", step.load, shift, step.expectedShift)
 		}
