@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -41,7 +42,7 @@ type devCommand struct {
 	GatewayNodes      int           `default:"0" help:"Nodes that serve the API and store nothing."`
 	SpareOrderNodes   int           `default:"0" help:"Spares that can replace dead order nodes."`
 	SparePaymentNodes int           `default:"0" help:"Spares that can replace dead payment nodes."`
-	OrderGroups       int           `placeholder:"N" help:"Total number of order groups. The default depends on the node count."`
+	OrderGroups       int           `placeholder:"N" help:"Total number of order groups. The default depends on the node and core counts."`
 	InventoryGroups   int           `placeholder:"N" help:"Total number of inventory groups."`
 	PaymentGroups     int           `placeholder:"N" help:"Total number of payment groups."`
 	ZoneRTT           time.Duration `name:"zone-rtt" default:"0ms" help:"Simulated round-trip time between zones."`
@@ -67,7 +68,7 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 		GatewayNodeCount:      c.GatewayNodes,
 		SpareOrderNodeCount:   c.SpareOrderNodes,
 		SparePaymentNodeCount: c.SparePaymentNodes,
-		GroupCounts:           config.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups},
+		GroupCounts:           c.selectGroupCounts(runtime.GOMAXPROCS(0)),
 		ZoneRoundTrip:         c.ZoneRTT,
 		OnUnexpectedExit:      func(err error) { fmt.Fprintln(os.Stderr, err) },
 	})
