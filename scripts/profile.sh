@@ -13,11 +13,13 @@ run_bench --duration 0
 
 profile_pids=()
 for node_index in {0..9}; do
-  call_api "$node_index" '/debug/pprof/profile?seconds=18' -o "$directory/$node_index.pprof" &
+  call_api "$node_index" '/debug/pprof/profile?seconds=32' -o "$directory/$node_index.pprof" &
   profile_pids+=($!)
 done
-run_bench --skip-load --duration 5s --rate 100000
-run_bench --skip-load --duration 5s --rate 50000 --http1 --random-nodes
-run_bench --skip-load --duration 5s --rate 200000 --batch 100
+run_bench --skip-load --duration 8s --rate 200000
+run_bench --skip-load --duration 6s --rate 80000 --random-nodes --cards 0.5 --unfunded 0.03 --refunds 0.02 --duplicates 0.05 --reads 1
+run_bench --skip-load --duration 3s --rate 40000 --random-nodes --reads 5 --read-kinds hot-sku,availability
+run_bench --skip-load --duration 4s --rate 50000 --http1 --random-nodes
+run_bench --skip-load --duration 3s --rate 200000 --batch 100
 wait "${profile_pids[@]}"
 go tool pprof -proto "$directory"/*.pprof >cmd/checkoutdb/default.pgo

@@ -65,7 +65,7 @@ func (w *worker) runWaitingBatches(now time.Time) {
 
 // addUnstartedWork counts a batch until the gateway does. A checkout's JSON has about as many bytes as its Work.
 func (e *exchange) addUnstartedWork() {
-	e.unstartedWork, e.OnStart = int32(len(e.content)), e.pendingRequest.removeUnstartedWork
+	e.unstartedWork, e.OnStart = int32(len(e.content)), e.removeUnstartedWork
 	e.worker.unstartedWork += admission.Work(e.unstartedWork)
 }
 

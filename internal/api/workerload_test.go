@@ -10,9 +10,9 @@ func TestNewConnectionsAvoidBusyWorkers(t *testing.T) {
 	workers, start := []*worker{{}, {}, {}, {}}, time.Now()
 	for index, connectionCount := range []int64{1, 1, 3, 0} {
 		workers[index].assignedCount.Store(connectionCount)
-		for sample := range time.Duration(3) {
-			busyTime := []time.Duration{loadSampleInterval / 2, loadSampleInterval / 3, 0, 0}[index] * sample
-			workers[index].sampleLoad(start.Add(sample*loadSampleInterval), busyTime)
+		for sample := range 3 {
+			busyTime := []time.Duration{loadSampleInterval / 2, loadSampleInterval / 3, 0, 0}[index] * time.Duration(sample)
+			workers[index].sampleLoad(start.Add(time.Duration(sample)*loadSampleInterval), busyTime)
 		}
 	}
 	var indexes []int
