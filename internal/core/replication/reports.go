@@ -123,6 +123,9 @@ func (g *raftGroup) adoptReports() {
 		stored := &g.log.state
 		stored.ConfirmedTerm = min(stored.ConfirmedTerm, decision.Target.Term)
 		stored.RaiseRecoveryTerm(decision.RecoveryTerm)
+		if decision.IsGroupNew && stored.Damage == raftlog.Empty {
+			stored.Damage = raftlog.Undamaged // It may now vote, and once a leader has an entry, no round could show this.
+		}
 		g.adoptTarget(decision.Term, decision.Target)
 	default:
 		*round = reportRound{nonce: g.host.Random.Uint64(), previousFingerprint: decision.Fingerprint}

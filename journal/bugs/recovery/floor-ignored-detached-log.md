@@ -20,3 +20,4 @@ log knew that its start was committed, which led to the last part of the fix.
 **Cost.** Reports and checkpoint requests have more fields. A recovery without a leader can wait for one checkpoint transfer. It needs `trust-disk` if the detached log starts
 exactly with a term that no other member has, or [before they can identify its leader](detached-log-beyond-other-logs.md), and no other member has stored the commit of the entry before (`TestDetachedLogOfNewTermNeedsTrustDiskAsExpected`).
 Seed 120059347, one of 100,000, ends in the same wait, there beside an empty and a corrupt disk.
+So does seed 7103251 at fe337473: a leader is elected and stores entry 9, and 0.3 ms later it and one voter lose their stores and their first log segments. No append of that term had arrived.

@@ -24,6 +24,8 @@ type Decision struct {
 	Target raftlog.Position
 	// RecoveryTerm is the minimum of raftlog.RecoveryState.RecoveryTerm from now on.
 	RecoveryTerm uint64
+	// IsGroupNew means that the group has committed nothing, so an empty disk has lost nothing.
+	IsGroupNew bool
 }
 
 // Evaluate decides whether the reports of a round give a target. Every member must have replied, unless it is given up.
@@ -35,9 +37,11 @@ func Evaluate(round *Round) Decision {
 		Term: max(s.term, firstRecoveredTerm), Target: s.target, RecoveryTerm: s.recoveryTerm,
 	}
 	decision.Wait.HasNoIntactDisk = s.damaged|s.absent|decision.Wait.Members == layout.AllMembers
+	hasEveryWrite := s.absent == 0 && s.damaged.Count() <= maxDamagedDiskCount
+	decision.IsGroupNew = hasEveryWrite && s.hasNeverHadLeader()
 	switch {
 	case s.verified.IsQuorum(): // It has every write, or the recovery term of its own members.
-	case s.absent == 0 && s.damaged.Count() <= maxDamagedDiskCount:
+	case hasEveryWrite:
 		decision.RecoveryTerm = max(s.recoveryTerm, s.target.Term, firstRecoveredTerm)
 	default: // A given-up disk may know later terms, and a confirmation in one of them.
 		if !HasTermGap(s.target.Term, decision.Term) {

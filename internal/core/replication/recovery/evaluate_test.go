@@ -220,6 +220,24 @@ func TestEvaluateGivesTarget(t *testing.T) {
 	}
 }
 
+func TestGroupIsNewOnlyIfNoDiskCanHaveLostEntries(t *testing.T) {
+	emptyAll := setDamage(layout.AllMembers, raftlog.Empty)
+	createOnThree := editReports(0b00111, func(report *Report) { report.Term = CreatedTerm })
+	for name, c := range map[string]struct {
+		changes  []change
+		expected bool
+	}{
+		"three founding members": {[]change{emptyAll, createOnThree}, true},
+		"entry of a leader":      {[]change{setDamage(0b00011, raftlog.Empty)}, false},
+		"given-up member":        {[]change{emptyAll, createOnThree, giveUpSilent(0b10000)}, false},
+		"three given-up disks":   {[]change{emptyAll, createGroup, giveUpRunning(0b11100)}, false},
+	} {
+		if actual := Evaluate(newRound(c.changes...)).IsGroupNew; actual != c.expected {
+			t.Errorf("%s: IsGroupNew is %t, expected %t", name, actual, c.expected)
+		}
+	}
+}
+
 func TestFingerprintShowsWhetherRoundsCoverOneMoment(t *testing.T) {
 	first := Evaluate(newRound()).Fingerprint
 	for name, c := range map[string]struct {

@@ -77,11 +77,12 @@ func (s *summary) findMaximums(r *Round) {
 	}
 }
 
+func (s *summary) hasNeverHadLeader() bool { return s.target.Term <= CreatedTerm && s.commit == 0 }
+
 func (s *summary) classifyDamage(r *Round) {
-	hasNeverHadLeader := s.target.Term <= CreatedTerm && s.commit == 0
 	intact := s.comparable & r.selectMembers(func(report *Report) bool {
 		// A replica that has created or joined a group without a leader has had nothing to lose.
-		return report.Damage == raftlog.Undamaged || report.Damage == raftlog.Empty && report.Term >= CreatedTerm && hasNeverHadLeader
+		return report.Damage == raftlog.Undamaged || report.Damage == raftlog.Empty && report.Term >= CreatedTerm && s.hasNeverHadLeader()
 	})
 	s.damaged = layout.AllMembers &^ (s.unresponsive | s.absent | intact)
 	s.empty = s.damaged & s.comparable & r.selectMembers(func(report *Report) bool { return report.Damage == raftlog.Empty })

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/replication"
-	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -51,7 +51,6 @@ func TestGroupNeedsItsCreationOnThreeMembers(t *testing.T) {
 func TestFirstCommandSurvivesInterruptedCreation(t *testing.T) {
 	reservation := (&schema.Maintenance{Action: schema.ReserveRestore}).Append([]byte{command.Maintenance})
 	sim.RunScript(t, func(s *sim.Scenario) {
-		hasStalled := false
 		for range 10 {
 			emptyAllDisks(s)
 			for _, group := range sim.ScenarioGroups {
@@ -63,19 +62,32 @@ func TestFirstCommandSurvivesInterruptedCreation(t *testing.T) {
 					s.RestartNodes(true, sim.DrawElement(s.Random, members...))
 				}
 			}
-			s.RunFor(2 * time.Second)
-			if index := slices.IndexFunc(sim.ScenarioGroups, func(group layout.GroupID) bool { return !s.HasLeader(group) }); index >= 0 {
-				s.RunFor(2 * time.Second)
-				s.RequireWaitReason(sim.ScenarioGroups[index], recovery.EmptyDisks)
-				hasStalled = true
-				break
-			}
 			for _, group := range sim.ScenarioGroups {
 				state := s.Maintain(group, schema.Maintenance{Action: schema.GetState})
 				sim.RequireEqual("the mode", state.Mode, schema.Reserved)
 				sim.RequireEqual("the number of mode changes", state.ModeVersion, 1)
 			}
 		}
-		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("every creation that finishes has its first command"), hasStalled, "a new group waits for empty disks")
+	})
+}
+
+// The voters are the two members without the creation, and only the leader has its first entry.
+func TestNewGroupRecoversFromRebootOfItsFirstLeader(t *testing.T) {
+	reservation := (&schema.Maintenance{Action: schema.ReserveRestore}).Append([]byte{command.Maintenance})
+	sim.RunScript(t, func(s *sim.Scenario) {
+		emptyAllDisks(s)
+		members := s.ListMembers(sim.PaymentGroup)
+		s.HoldMessages(func(m message.Message) bool {
+			isForOtherFounder := m.To.Node == members[1].ID || m.To.Node == members[2].ID
+			return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgApp) || isForOtherFounder && sim.HasType(m, message.RecoveryReport)
+		})
+		for _, group := range sim.ScenarioGroups {
+			createGroup(group, reservation, s.ListMembers(group)[:3])
+		}
+		s.RunUntil("the first entry of a leader", func() bool { return members[0].Process.Logs[sim.PaymentGroup].LastIndex > 1 })
+		s.RunFor(20 * time.Millisecond) // The leader syncs that entry.
+		s.RestartNodes(true, members...)
+		s.HealFaults()
+		sim.RequireEqual("the mode", s.Maintain(sim.PaymentGroup, schema.Maintenance{Action: schema.GetState}).Mode, schema.Reserved)
 	})
 }
