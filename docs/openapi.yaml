@@ -1141,6 +1141,8 @@ components:
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
               committed_checkouts: {type: integer, description: "The orders that the replica has applied since the process started; absent if 0"}
+              expired_holds: {type: integer, description: "The holds that the replica has expired as the leader since the process started; absent if 0"}
+              late_expiries: {type: integer, description: "Those of them that ended more than 1 s after expires_at; absent if 0"}
               empty: {type: boolean, description: The replica has neither stored the creation of its group nor joined it}
               damaged: {type: boolean, description: "The replica's disk is empty, old or corrupt, and it has not caught up since"}
               waiting_for: {type: string}

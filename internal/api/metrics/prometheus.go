@@ -101,6 +101,8 @@ var groupMetrics = []struct {
 	{"applied_index", "gauge", "Last applied log index.", func(g *control.GroupStatus) any { return g.AppliedIndex }},
 	{"in_doubt", "gauge", "Unresolved transactions.", func(g *control.GroupStatus) any { return g.InDoubt }},
 	{"oldest_in_doubt_seconds", "gauge", "Age of the oldest unresolved transaction.", func(g *control.GroupStatus) any { return float64(g.OldestInDoubtMilliseconds) / 1000 }},
+	{"expired_holds_total", "counter", "Holds that the replica has expired as the leader.", func(g *control.GroupStatus) any { return g.ExpiredHolds }},
+	{"late_expiries_total", "counter", "Holds that it has expired more than 1 s after their expires_at.", func(g *control.GroupStatus) any { return g.LateExpiries }},
 	{"snapshots_installed_total", "counter", "Snapshots received from a leader.", func(g *control.GroupStatus) any { return g.SnapshotCount }},
 }
 

@@ -90,7 +90,7 @@ func TestClockIsUnknownWithoutMajority(t *testing.T) {
 func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
 	g := newTestGroup()
 	g.runFor(time.Second)
-	source := NewSource(g.clocks[0], &State{}, 0)
+	source := NewSource(g.clocks[0], new(int64))
 	previous := source.IssueTimestamp(g.readClock(0))
 	for node := range g.wallErrors {
 		g.wallErrors[node] = -120 * time.Second
@@ -109,28 +109,17 @@ func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
 func TestFirstTimestampFollowsReplicatedState(t *testing.T) {
 	g := newTestGroup()
 	g.runFor(time.Second)
-	after := func(lead time.Duration) int64 { return g.now.Add(lead).UnixMilli() }
-	for name, test := range map[string]struct {
-		state        State
-		expectedLead time.Duration
-	}{
-		"logged in the past":            {State{Logged: after(-time.Hour)}, 0},
-		"logged in the future":          {State{Logged: after(year)}, year},
-		"inherited within the lead":     {State{Inherited: after(14 * time.Hour)}, 14 * time.Hour},
-		"inherited beyond the lead":     {State{Inherited: after(year)}, 0},
-		"inherited and already ignored": {State{Logged: after(-time.Second), Inherited: after(time.Hour)}, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			source := NewSource(g.clocks[0], &test.state, 0)
-			g.requireError(t, source.IssueTimestamp(g.now), test.expectedLead)
-		})
+	for lead, expectedLead := range map[time.Duration]time.Duration{-time.Hour: 0, year: year} {
+		logged := g.now.Add(lead).UnixMilli()
+		source := NewSource(g.clocks[0], &logged)
+		g.requireError(t, source.IssueTimestamp(g.now), expectedLead)
 	}
 }
 
 func TestLogAdvancesOnlyToIssuedTimestamps(t *testing.T) {
 	g := newTestGroup()
 	g.runFor(time.Second)
-	source := NewSource(g.clocks[0], &State{}, 0)
+	source := NewSource(g.clocks[0], new(int64))
 	first := source.IssueTimestamp(g.now)
 	second := source.IssueTimestamp(g.now.Add(time.Second))
 	if logged, isNeeded := source.AdvanceLog(first); !isNeeded || logged != second {

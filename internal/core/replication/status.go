@@ -84,6 +84,8 @@ type ProblemReporter interface {
 type CheckoutCounter interface {
 	// CountCheckouts returns control.GroupStatus.CommittedCheckouts.
 	CountCheckouts() uint64
+	// CountExpiries returns control.GroupStatus.ExpiredHolds and LateExpiries.
+	CountExpiries() (count, lateCount uint64)
 }
 
 func (r *Replica) publishStatus() {
@@ -96,6 +98,7 @@ func (r *Replica) publishStatus() {
 	}
 	if counter, isCounter := r.machine.(CheckoutCounter); isCounter {
 		r.status.CommittedCheckouts = counter.CountCheckouts()
+		r.status.ExpiredHolds, r.status.LateExpiries = counter.CountExpiries()
 	}
 	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
 }

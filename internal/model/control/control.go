@@ -55,6 +55,10 @@ type GroupStatus struct {
 	SnapshotCount int `json:"snapshot_count"`
 	// CommittedCheckouts counts the orders that the replica has applied since the process started.
 	CommittedCheckouts uint64 `json:"committed_checkouts,omitzero"`
+	// ExpiredHolds counts the holds that the replica has expired as the leader since the process started, and LateExpiries
+	// those of them that ended more than 1 s after their expires_at.
+	ExpiredHolds uint64 `json:"expired_holds,omitzero"`
+	LateExpiries uint64 `json:"late_expiries,omitzero"`
 	// IsEmpty means that the replica has neither stored the creation of its group nor joined it.
 	IsEmpty bool `json:"empty,omitzero"`
 	// IsDamaged means that the replica's disk is empty, old or corrupt, and that it has not caught up since.

@@ -24,6 +24,8 @@ type observedStore struct {
 	isScanning bool
 	// isCold makes reads wait for the disk, and hasBadBlocks makes some fail.
 	isCold, hasBadBlocks bool
+	// ScannedRowCounts covers the scans of StartRead.
+	ScannedRowCounts [state.TableCount]int
 }
 
 func openObservedStore(p *process, group layout.GroupID, store *state.MemoryStore) *observedStore {
@@ -113,6 +115,18 @@ func (s *observedStore) visitCopy(key, value []byte, visit func(key, value []byt
 func (s *observedStore) Scan(table state.Table, start []byte, visit func(key, value []byte) bool) {
 	s.MemoryStore.Scan(table, start, func(key, value []byte) bool { return s.visitCopy(key, value, visit) })
 	s.replaceResult(nil, nil)
+}
+
+type countingReader struct {
+	state.Reader
+	store *observedStore
+}
+
+func (r countingReader) Scan(table state.Table, start []byte, visit func(key, value []byte) bool) {
+	r.Reader.Scan(table, start, func(key, value []byte) bool {
+		r.store.ScannedRowCounts[table]++
+		return visit(key, value)
+	})
 }
 
 func (s *observedStore) ScanHash(table state.Table, start []byte, visit func(key []byte) bool) {

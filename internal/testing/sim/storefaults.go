@@ -35,7 +35,7 @@ func (s *observedStore) deferRead() bool {
 
 func (s *observedStore) StartRead(read func(state.Reader), done func(isComplete bool)) {
 	if !s.hasBadBlocks || s.process.DrawChance(50) {
-		s.MemoryStore.StartRead(read, done)
+		s.MemoryStore.StartRead(func(reader state.Reader) { read(countingReader{reader, s}) }, done)
 		return
 	}
 	s.process.Counters["refused reads"]++

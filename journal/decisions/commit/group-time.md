@@ -21,10 +21,20 @@ The first draft took the lower bound from the records themselves. That fails for
 earlier release stamped that order in 2099: the refund would then have moved the whole group to 2099. A separate command also spares
 followers the decoding, and is the logged time that an expiry needs.
 
-**Inherited records** came from one clock, so they are trusted only up to 24 h ahead, and only for the group's first timestamp. A restore
-tracks their maximum. After an upgrade the leader finds the last record by a binary search, since a scan could take minutes.
+**Inherited records**, of a backup or an earlier release, do not move the time. At first they did, up to 24 h ahead, to keep the order of timestamps across an upgrade.
+One wrong clock of the old cluster then opened sales and expired holds early, and stopped the time, and with it all expiries, for as long as its lead.
+With an inherited record at T + 14 h and a sale from T + 1 h, no `created_at` at T both follows that record and precedes the sale.
 
-**Limits.** If three clocks of a set run ahead and are corrected, the time stands still until they reach it. Beyond 24 h, a backup and a restore
+| Option | Result |
+|---|---|
+| Follow the record, and judge sales and expiries by the clocks | Breaks the rule that a sale applies exactly if `created_at` is in it. |
+| Refuse writes until the clocks reach the record | An outage of up to 24 h. |
+| Follow only timestamps that a majority has issued | A backup mixes both kinds, so it would need a new field. It helps only if three clocks of the new cluster are behind, and harms if three of the old one were ahead. |
+| **Ignore them** | Chosen. A new record can precede one from a wrong clock, as it could beyond 24 h and in every earlier release. A refund still never precedes its order. |
+
+That deleted a search of 80 seeks and a replicated field. Test: `TestRestoredRecordFromWrongClockNeitherOpensSaleNorExpiresHold`.
+
+**Limits.** If three clocks of a set run ahead and are corrected, the time stands still until they reach it. A backup and a restore
 end that. While two members have been down since a replica started, one slow clock among the other three slows its estimate.
 
 **Deadlines** are now monotonic: the wall clock at the start of the process plus the time since. A gateway can still hold the offset of

@@ -30,7 +30,8 @@ The store has no delete, and a hold can live for a day, so memory is no bound.
 | **One row per customer, changed on apply** | Chosen. One read per count. Each replica pays a read per hold and per end, 2.5 µs on a busy machine. |
 
 A hold and its end cancel each other in that row, so a restore may load records in any order. A second table has each hold's state in the order of expiry.
-The leader logs the time before which all have ended. After a restore that is 0, and the first scan passes all old holds.
+The leader logs the time before which all have ended. A restore counts the holds and ends without a counterpart, per minute of expiry, and the leader logs the first such minute.
+A signed sum would let an end without its hold hide an active one. The counts are only in memory: a leader that has restarted during the restore scans all old holds.
 
 ## Expiry
 

@@ -25,5 +25,4 @@ The first version also broke the documented `--column price="Sale price"`.
 
 - The simulator's fault that advances a clock also advances the monotonic one. Five of 1,500 seeds then expired a hold early, because a leader extrapolates the members' readings by that clock.
   Setting a real wall clock does not do that, so the check allows for those jumps. Treating a late timer as a jump would make an overloaded leader refuse requests.
-- After an upgrade, a record from one wrong clock of an earlier release can advance the group's time by up to 24 h. The order of timestamps was given precedence.
 - While a leader has heard only three members, one slow clock delays the time. A hold from then has an early `expires_at`, and keeps to it.

@@ -62,6 +62,8 @@ type Coordinator struct {
 	state     reconcile.State
 	gate      reconcile.Gate
 	resharder *reshard.Resharder
+	// expiredHoldCount and lateExpiryCount cover all leaderships of this process.
+	expiredHoldCount, lateExpiryCount uint64
 	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed, and in a phase without peers.
 	proposer *replication.Proposer
 	leader   *leader
@@ -102,7 +104,7 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 			c.leader.finishAttempt(now, nil)
 		}
 	case command.GroupTime:
-		c.groupTime.Logged = max(c.groupTime.Logged, reader.ReadInt())
+		c.loggedTime = max(c.loggedTime, reader.ReadInt())
 	case command.HoldsEnded:
 		c.holdsActiveFrom = max(c.holdsActiveFrom, reader.ReadInt())
 	case command.TermOffset:

@@ -85,7 +85,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	if a.Code == schema.OK {
 		l.limits.ObserveAppliedCommit(a.Plan)
 		if a.Plan.Spec.ActiveHolds != 0 {
-			l.expirer.observeCommit(&a.Attempt)
+			l.observeHoldCommit(now, &a.Attempt)
 		}
 	}
 	if l.failpoint.Delivery {

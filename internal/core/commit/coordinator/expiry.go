@@ -36,7 +36,9 @@ const (
 	expiryInterval = 10 * time.Millisecond
 	// expiryRetryInterval is also the age from which a running expiry is presumed to wait for a failed group, and delays no other.
 	expiryRetryInterval = 250 * time.Millisecond
-	noExpiry            = math.MaxInt64
+	// maxExpiryDelay is what the API promises.
+	maxExpiryDelay = time.Second
+	noExpiry       = math.MaxInt64
 )
 
 // expirer is one leader's progress. Its times are the group's.
@@ -45,6 +47,8 @@ type expirer struct {
 	// the holds that were applied since its last read started.
 	next               holds.Position
 	dueAt, earliestNew int64
+	// activeFrom is that of skipEndedHolds, which the log may not have yet.
+	activeFrom int64
 	// retry is nil between repeated scans. needsRetry means that the main scan has passed a hold that the logged time does not cover.
 	retry      *retryScan
 	needsRetry bool
@@ -105,14 +109,27 @@ func readExpiryPage(view orders.View, start holds.Position, endTime int64) expir
 	return page
 }
 
-// observeCommit follows the apply of a hold or of its end.
-func (e *expirer) observeCommit(a *twophase.Attempt) {
+// observeHoldCommit follows the apply of a hold or of its end.
+func (l *leader) observeHoldCommit(now time.Time, a *twophase.Attempt) {
+	e := &l.expirer
 	if a.Plan.Spec.ActiveHolds > 0 {
 		e.earliestNew = min(e.earliestNew, a.CreatedAt+a.Plan.HoldExpiry)
 		return
 	}
 	if delete(e.fullSKUs, a.Plan.Order); e.isReading {
 		e.endedDuringRead[a.Plan.Order] = true
+	}
+	if a.Plan.Spec.Operation == schema.ReleaseHold {
+		l.countExpiry(now, a)
+	}
+}
+
+// countExpiry takes an applied schema.ReleaseHold.
+func (l *leader) countExpiry(now time.Time, a *twophase.Attempt) {
+	if hold, _ := schema.PeekHold(a.Plan.Request); a.CreatedAt >= hold.ExpiresAt {
+		if l.expiredHoldCount++; l.timestamps.PeekTimestamp(now)-hold.ExpiresAt > maxExpiryDelay.Milliseconds() {
+			l.lateExpiryCount++
+		}
 	}
 }
 
@@ -194,7 +211,7 @@ func (l *leader) continueMainScan(endTime int64) {
 func (l *leader) continueRetryScan(now time.Time) {
 	e := &l.expirer
 	if e.retry == nil {
-		e.retry = &retryScan{next: holds.Position{ExpiresAt: l.holdsActiveFrom}, endTime: e.next.ExpiresAt}
+		e.retry = &retryScan{next: holds.Position{ExpiresAt: max(l.holdsActiveFrom, e.activeFrom)}, endTime: e.next.ExpiresAt}
 		// A hold that is not applied yet expires after its attempt's time.
 		e.retry.activeFrom, e.needsRetry = min(e.next.ExpiresAt, l.timestamps.IssueTimestamp(now)), false
 		if oldest := l.attempts.Find(l.attempts.GetFirstSequence()); oldest != nil {
@@ -208,10 +225,22 @@ func (l *leader) continueRetryScan(now time.Time) {
 		}
 		e.retry, e.retryAt, e.needsRetry = nil, l.now.Add(expiryRetryInterval), e.needsRetry || scan.activeFrom < scan.endTime
 		if scan.activeFrom > l.holdsActiveFrom {
-			l.proposeTime(scan.activeFrom) // The holds of later leaders then expire after it too.
-			l.proposer.Propose(codec.AppendInt([]byte{command.HoldsEnded}, scan.activeFrom))
+			l.proposeHoldsEnded(scan.activeFrom)
 		}
 	})
+}
+
+// proposeHoldsEnded requires that activeFrom is not after the last issued timestamp.
+func (l *leader) proposeHoldsEnded(activeFrom int64) {
+	l.proposeTime(activeFrom) // The holds of later leaders then expire after it too.
+	l.proposer.Propose(codec.AppendInt([]byte{command.HoldsEnded}, activeFrom))
+}
+
+// skipEndedHolds follows a restore. A leader that has restarted during it has no counts, and scans all restored holds.
+func (l *leader) skipEndedHolds(now time.Time, unpaired holds.UnpairedCounts) {
+	activeFrom := unpaired.FindActiveFrom(l.timestamps.IssueTimestamp(now))
+	l.expirer.next, l.expirer.dueAt, l.expirer.activeFrom = holds.Position{ExpiresAt: activeFrom}, activeFrom, activeFrom
+	l.proposeHoldsEnded(activeFrom)
 }
 
 // startExpiry takes the encoded schema.HoldView of a hold that is active unless it is in ended. It skips one whose

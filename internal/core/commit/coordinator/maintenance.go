@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -115,6 +116,7 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 	case action.Action == schema.StartRestore:
 		// New attempts must sort after the restored ones.
 		c.termOffset += action.Number
+		c.table.Holds.Unpaired = holds.UnpairedCounts{}
 		if c.leader != nil {
 			c.leader.advanceTerm(c.proposer.GetTerm() + c.termOffset + 1)
 		}
@@ -122,6 +124,10 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 		c.areSalesVerified = false // The backup can have a loss that no release recorded.
 		reader := codec.NewReader(action.Items)
 		c.addLosses(schema.ReadAcceptedLosses(&reader))
+		if unpaired := c.table.Holds.Unpaired; unpaired != nil && c.getRefusal() == schema.OK {
+			c.leader.skipEndedHolds(now, unpaired)
+		}
+		c.table.Holds.Unpaired = nil
 	case action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents:
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
 			c.importItem(&action, reader.ReadBytes())
@@ -134,8 +140,8 @@ func (c *Coordinator) importItem(action *schema.Maintenance, item []byte) {
 	case action.Section == schema.EventSection:
 		c.table.ImportEvent(item)
 	case action.Action == schema.ImportItemsWithEvents:
-		c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.RestoreRecord(item))
+		c.table.RestoreRecord(item)
 	default:
-		c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.ImportRecord(item))
+		c.table.ImportRecord(item)
 	}
 }

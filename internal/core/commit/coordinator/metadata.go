@@ -5,7 +5,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
-	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -17,7 +16,8 @@ const metadataVersion = 4
 type metadata struct {
 	// termOffset plus the Raft term is the term of attempts and streams.
 	termOffset uint64
-	groupTime  grouptime.State
+	// loggedTime is the highest command.GroupTime.
+	loggedTime int64
 	digests    reconcile.PeerDigests
 	// areSalesVerified is set by command.SalesVerified, until a restore.
 	areSalesVerified bool
@@ -29,7 +29,7 @@ type metadata struct {
 // EncodeMetadata implements replication.StateMachine.
 func (c *Coordinator) EncodeMetadata() []byte {
 	buffer := c.state.Append(codec.AppendUint([]byte{metadataVersion}, c.termOffset))
-	buffer = c.gate.AppendState(c.digests.Append(c.groupTime.Append(buffer)))
+	buffer = c.gate.AppendState(c.digests.Append(codec.AppendInt(buffer, c.loggedTime)))
 	buffer = c.maintainer.Append(codec.AppendInt(codec.AppendBool(buffer, c.areSalesVerified), c.holdsActiveFrom))
 	buffer = c.resharder.AppendState(buffer)
 	return schema.AppendAcceptedLosses(buffer, c.losses...)
@@ -39,6 +39,7 @@ func (c *Coordinator) EncodeMetadata() []byte {
 func (c *Coordinator) Restore(encoded []byte) error {
 	c.metadata, c.maintainer.MaintenanceState = metadata{}, schema.MaintenanceState{}
 	c.state.ReconciledTerm, c.state.NeedsSalvage = 0, false
+	c.table.Holds.Unpaired = nil
 	c.resharder.ResetState()
 	c.setLayout(c.resharder.GetLayout())
 	if len(encoded) == 0 {
@@ -50,7 +51,7 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	}
 	c.termOffset = reader.ReadUint()
 	if c.state.Read(&reader, version <= 3); version > 3 {
-		c.groupTime, c.digests = grouptime.ReadState(&reader), reconcile.ReadPeerDigests(&reader)
+		c.loggedTime, c.digests = reader.ReadInt(), reconcile.ReadPeerDigests(&reader)
 		c.gate.ReadState(&reader)
 		c.areSalesVerified, c.holdsActiveFrom = reader.ReadBool(), reader.ReadInt()
 	} else {

@@ -9,7 +9,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
-	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -133,7 +132,7 @@ func (c reshardMachine) NewExport(cursor []byte, page reshard.PageBuilder) commi
 }
 
 func (c reshardMachine) GetInheritance() reshard.Inheritance {
-	encoded := codec.AppendInt(c.groupTime.Append(c.maintainer.Append(nil)), c.holdsActiveFrom)
+	encoded := codec.AppendInt(codec.AppendInt(c.maintainer.Append(nil), c.loggedTime), c.holdsActiveFrom)
 	for _, s := range c.leader.streams {
 		encoded = s.positions.latest.Append(codec.AppendUint(encoded, uint64(s.group)))
 	}
@@ -144,8 +143,8 @@ func (c reshardMachine) Inherit(encoded []byte) {
 	reader := codec.NewReader(encoded)
 	// The barrier stays behind, because its boundary is an attempt of the source.
 	c.maintainer.Inherit(schema.ReadMaintenanceState(&reader))
-	groupTime, holdsActiveFrom := grouptime.ReadState(&reader), reader.ReadInt()
-	c.groupTime = grouptime.State{Logged: max(c.groupTime.Logged, groupTime.Logged), Inherited: max(c.groupTime.Inherited, groupTime.Inherited)}
+	c.loggedTime = max(c.loggedTime, reader.ReadInt())
+	holdsActiveFrom := reader.ReadInt()
 	if isFirstSource := !c.areSalesVerified; isFirstSource || holdsActiveFrom < c.holdsActiveFrom {
 		c.holdsActiveFrom = holdsActiveFrom
 	}

@@ -79,10 +79,36 @@ type Store interface {
 	Put(table state.Table, key, value []byte)
 }
 
+// UnpairedCounts has the number of holds without an end, and of ends without a hold, by the minute of their expiry. It has no zeros.
+type UnpairedCounts map[int64]int
+
+const millisecondsPerMinute = 60_000
+
+func (c UnpairedCounts) observeWrite(expiresAt int64, hasCounterpart bool) {
+	switch minute := expiresAt / millisecondsPerMinute; {
+	case !hasCounterpart:
+		c[minute]++
+	case c[minute] == 1:
+		delete(c, minute)
+	default:
+		c[minute]--
+	}
+}
+
+// FindActiveFrom returns a lower bound of limit and of the expiry of every active hold.
+func (c UnpairedCounts) FindActiveFrom(limit int64) int64 {
+	for minute := range c {
+		limit = min(limit, minute*millisecondsPerMinute)
+	}
+	return limit
+}
+
 // Writer changes both tables.
 type Writer struct {
-	Store  Store
-	buffer []byte
+	Store Store
+	// Unpaired is nil, or has observed every write since the tables were empty.
+	Unpaired UnpairedCounts
+	buffer   []byte
 }
 
 // Write stores the creation or the end of a hold. The two cancel each other in the customer's row, so a restore may load
@@ -101,6 +127,9 @@ func (w *Writer) Write(hold *schema.HoldView, skus index.SKUFilter) {
 	}
 	if !hasCounterpart {
 		w.buffer = codec.AppendBool(binary.BigEndian.AppendUint16(hold.ID.Attempt.AppendKey(w.buffer), uint16(skus)), isEnd)
+	}
+	if w.Unpaired != nil {
+		w.Unpaired.observeWrite(hold.ExpiresAt, hasCounterpart)
 	}
 	w.Store.Put(state.CustomerHolds, hold.Customer, w.buffer)
 	if isEnd || !hasCounterpart {

@@ -72,9 +72,7 @@ func (v View) findAttempt(e event) schema.AttemptID {
 }
 
 // ImportRecord stores a record of another cluster without its event, whose position ImportEvent gives.
-func (t *Table) ImportRecord(encoded []byte) (createdAt int64) {
-	return t.addRecord(encoded, importedRecord)
-}
+func (t *Table) ImportRecord(encoded []byte) { t.addRecord(encoded, importedRecord) }
 
 // ImportEvent appends an encoded schema.FeedEntry of another cluster to the feed.
 func (t *Table) ImportEvent(encoded []byte) {

@@ -93,11 +93,9 @@ func (t *Table) addPlainCheckout(encoded []byte) bool {
 }
 
 // RestoreRecord is AddRecord for a record of another cluster.
-func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
-	return t.addRecord(encoded, restoredRecord)
-}
+func (t *Table) RestoreRecord(encoded []byte) { t.addRecord(encoded, restoredRecord) }
 
-func (t *Table) addRecord(encoded []byte, source recordSource) (createdAt int64) {
+func (t *Table) addRecord(encoded []byte, source recordSource) {
 	record := mustDecodeRecord(encoded)
 	stored, owner, key := schema.PeekKey(record.Request)
 	spec := operation.FindSpec(stored)
@@ -107,7 +105,7 @@ func (t *Table) addRecord(encoded []byte, source recordSource) (createdAt int64)
 	t.key = index.AppendRowKey(t.key[:0], owner, record.Attempt, source != ownRecord)
 	t.put(state.Outcomes, t.key, encoded)
 	if !spec.IsKeyed() {
-		return record.CreatedAt
+		return
 	}
 	ownerHash := t.HashName(owner)
 	t.Add(state.KeyIndex, t.HashKey(ownerHash, key), record.Attempt)
@@ -115,7 +113,6 @@ func (t *Table) addRecord(encoded []byte, source recordSource) (createdAt int64)
 		t.source = source
 		spec.Apply((*commitWriter)(t), operation.Commit{Attempt: record.Attempt, CreatedAt: record.CreatedAt, OwnerHash: ownerHash, Request: record.Request})
 	}
-	return record.CreatedAt
 }
 
 // commitWriter implements operation.Writer.

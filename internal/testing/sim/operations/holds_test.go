@@ -97,6 +97,22 @@ func TestManyHoldsExpireOnTimeAfterFailover(t *testing.T) {
 	})
 }
 
+func TestStatusCountsLateExpiries(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.AwaitHold(s.NewHold("timely", 1, 1))
+		s.AwaitOutcome(s.Send(s.NewRelease(s.AwaitHold(s.NewHold("released", 1, 600)))), schema.OK)
+		s.RunFor(2 * time.Second)
+		late := s.AwaitHold(s.NewHold("late", 1, 1))
+		stopGroup(s, sim.InventoryGroup)
+		s.RunFor(2 * time.Second)
+		s.ClearFaultsAndWaitForRecovery()
+		s.RunFor(time.Second)
+		s.RequireHoldStatus(late, schema.HoldExpired)
+		status := s.GetLeader(sim.OrderGroup).GetStatus(sim.OrderGroup)
+		sim.RequireEqual("the numbers of expiries and late ones", [2]uint64{status.ExpiredHolds, status.LateExpiries}, [2]uint64{2, 1})
+	})
+}
+
 func TestHoldEndsAlthoughStockIsFull(t *testing.T) {
 	for _, expected := range []schema.HoldStatus{schema.HoldReleased, schema.HoldExpired} {
 		sim.RunScenario(t, func(s *sim.Scenario) {

@@ -92,10 +92,13 @@ func TestScanWaitsForDecisionsOfEarlierTerms(t *testing.T) {
 }
 
 // restoreOrder loads a backup with order, of one unit, into an empty cluster.
-func restoreOrder(s *sim.Scenario, order schema.Record) {
+func restoreOrder(s *sim.Scenario, order schema.Record) { restoreOrderAndHolds(s, order, 0, nil) }
+
+// restoreOrderAndHolds adds the records of holds and their releases, which leave heldQuantity units held.
+func restoreOrderAndHolds(s *sim.Scenario, order schema.Record, heldQuantity int64, holdRecords []schema.Record) {
 	const backupID = 7
 	charge := schema.Charge{Attempt: order.Attempt, Customer: sim.CustomerName, Amount: sim.UnitPrice, CreatedAt: order.CreatedAt}
-	sku, account := schema.Row{Name: sim.SKUName, Supplied: 1}, schema.Row{Name: sim.CustomerName, Supplied: sim.UnitPrice}
+	sku, account := schema.Row{Name: sim.SKUName, Supplied: 1 + heldQuantity}, schema.Row{Name: sim.CustomerName, Supplied: sim.UnitPrice}
 	for _, group := range sim.ScenarioGroups {
 		s.Maintain(group, schema.Maintenance{Action: schema.StopWrites})
 		s.Maintain(group, schema.Maintenance{Action: schema.StartRestore, BackupID: backupID, Number: order.Attempt.Term})
@@ -105,7 +108,9 @@ func restoreOrder(s *sim.Scenario, order schema.Record) {
 		s.Maintain(group, schema.Maintenance{Action: schema.ImportItems, BackupID: backupID, Number: itemCounts[group], Section: section, Items: codec.AppendBytes(nil, item)})
 		itemCounts[group]++
 	}
-	importItem(sim.OrderGroup, schema.RecordSection, order.Append(nil))
+	for _, record := range append(holdRecords, order) {
+		importItem(sim.OrderGroup, schema.RecordSection, record.Append(nil))
+	}
 	importItem(sim.InventoryGroup, schema.RowSection, sku.Append(nil))
 	importItem(sim.PaymentGroup, schema.RowSection, account.Append(nil))
 	importItem(sim.PaymentGroup, schema.ChargeSection, charge.Append(nil))
