@@ -31,5 +31,8 @@ func (m *machine) getIdleTime() time.Duration {
 	for _, other := range c.machines {
 		cpuTime += other.usage.CPU
 	}
+	for _, t := range c.cores.runnable { // An iteration is charged at its start.
+		cpuTime -= time.Duration(float64(max(t.now-m.now, 0)) / t.contention)
+	}
 	return m.now - cpuTime/time.Duration(c.SharedCoreCount)
 }

@@ -9,11 +9,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// About 1 seed of 30 replaces a leader, during or after the overload, and a change of any message can move the bug to others.
+// About 1 seed of 50 replaces a leader, during or after the overload, and a change of any message can move the bug to others.
 // Search with TestSaturationDoesNotKeepReplacingLeaders/shared_cores -seed N.
 func TestSuddenSaturationReplacesLeaderAsExpected(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{13, 18} {
+	for _, seed := range []uint64{82, 119} {
 		c := Start(Options{Seed: seed, SharedCoreCount: 2})
 		c.SetConditions(Conditions{Slowdown: 4}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
 		c.SetLoad(Load{Rate: 40_000, MaxAttemptCount: 2})

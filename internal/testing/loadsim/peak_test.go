@@ -17,8 +17,8 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 		maxWait time.Duration
 	}{
 		"Go client": {Load{IsBench: true, HasRetryBudget: true}, time.Second},
-		// Two attempts can time out in the zone, and each 429 costs as much again.
-		"no retry budget": {Load{IsBench: true}, recoveryTime},
+		// Two attempts can time out in the zone. The third must succeed.
+		"no retry budget": {Load{IsBench: true}, 3 * AttemptTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,9 @@ after 1 s with a core four times slower, and not within 5 s with one six times s
 That longer allowance may have made this fault more frequent. The host's load varied too much to show it: without it, four runs waited 0.4, 0.8, 14 and 20 s.
 On an idle machine with 32 vCPUs, `slow/cpu-payment` waited 123 to 135 ms with the second release and 129 to 141 ms with 000ae1d, in three alternating runs each.
 
+**Partly fixed** by [placement by load](../../decisions/replication/leader-placement.md#placement-by-load): a saturated leader gives its groups to members that have room, whatever made it slow.
+In the simulator, a leader six times slower with 2 MiB/s leads nothing after 5 s. On shared cores no member has room, so the bug remains there.
+
 **Left to try.** Comparing the kernel's send queues and round trips, which a node's own load does not lengthen.
 
 **Test.** `TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected`, an expected failure.

@@ -113,7 +113,32 @@ The held rate was not searched for, so 45,000/s is more than 75% of it. In three
 the elections took 0.27 s, and the groups returned to their preferred leaders 2.4 to 6.2 s after the zone. At 60,000/s that transfer was followed by a p99 of 225 ms in one run, and of 2.1 s in
 another, which was before these changes. A fourth run stalled for seconds, also before the fault, as did the first run of the table; the cause was not found. Why a transfer stalls that long is unknown. On a busy host, the election of a paused leader that was saturated took 0.75 and 0.9 s.
 
-## Still open
+## On real processes
+
+The stalls of ten nodes were an overload of [one leader](../replication/leader-placement.md#placement-by-load). With spread leaders, a zone's pause at 80,000/s still caused waits of 5 to 19 s.
+Counters in the gateways and queues, every 250 ms, showed a chain:
+
+1. [The elections took up to 1.1 s](../replication/failure-detector.md#silence-of-a-busy-leader).
+2. The leaders then started requests in order, after 600 to 880 ms in the queue. For a second, nearly all answers came after their clients had given up, and the live requests aged behind them.
+3. Each timeout lowered a gateway's credit to what was still pending, so a mass timeout left almost nothing. One leader got 300 calls in 250 ms while it was half idle.
+4. Answers overtook each other, which the gateways took for losses: resends were a quarter of a leader's arrivals, although it was on the same node.
+
+| Change | By itself |
+|---|---|
+| A request that has waited 300 ms starts only while no later one waits | In the gateway's model, timely answers in the second after a stall of 0.8 s at 90% load rose from 0 to over 85% of the capacity (together with the next row). Nothing more is shed. |
+| The credit is at least what was answered in the last 150 ms | Not measured alone |
+| No resend to a leader on the same node, and no first probe while answers arrive | Not measured alone on real processes |
+| Timeouts across the gateway's own pause do not limit it | A simulated pause of 2 s shed 168 requests before, and none after |
+
+Not built: a cancellation message, which removes dead requests but still serves those that are about to die; and a shorter lease, whose expired copies the gateway would send again.
+
+An idle machine without steal time, with the zone paused for 15 s at 90,000/s, had longest waits of 358 and 354 ms. The worst other seconds had a p99 of 103 and 111 ms, after the return.
+There the returning nodes needed a snapshot of the inventory group, which was sent four times in 5 s, three times with the same size. The likely cause, from the code: an installation waits for the replica's own checkpoint,
+which is paced by the rate at which its buffer filled, pause included. The leader gives up after 1 s. A received snapshot now ends that pacing.
+
+In the simulator, clients without a budget now wait 1.2 s instead of 2.7 s, and get no 429. That is two timeouts in the lost zone, which no server can shorten.
+
+## Still open at first
 
 - Clients without a budget miss the longest wait of 1 s. Two of their attempts can time out in the lost zone, and each 429 costs another 500 ms. `TestZoneFailureAtPeakLeavesNoBacklog` allows them 3 s, which seed 2 of the table exceeds.
   Before the second change, 20 order nodes at 80,000/s, which were 93% busy during the cut, made them wait 4.3 s.

@@ -158,3 +158,29 @@ An io_uring write can outlive its process, so a segment is locked before it is r
 - With ten nodes on six cores, a restarted zone causes waits of 0.5 to 3.9 s, also when it led nothing. Its replicas replay their logs unpaced on the leaders' cores.
   [Later runs](../../experiments/replication/zone-return-on-shared-cores.md) moved them to other cores.
 - Two pauses of a leader gave waits of 472 and 689 ms at 3 and 12% steal time, and two gave 213 and 227 ms after it resumed. Eight traced runs did not repeat the former.
+
+## Silence of a busy leader
+
+With one core per node at 80,000/s, a paused zone's order leaders were replaced after 0.55 to 1.1 s, and its idle payment leaders after 0.27 s. A trace of each tick had two causes.
+
+| Cause | Change | Ticks until a quorum suspects it, in the unit test |
+|---|---|---|
+| At 65% of a core the longest iteration was 5 to 12 ms, which counted as saturation. The allowance was 270 to 420 ms before the fault, and grew to 1.6 s with the survivors' own backlog. | Silence has an allowance of its own: two round trips and four iterations. Probes wait for no disk and no request. Iterations of over 25 ms keep the earlier rule. | 20 before, at most 8 after; 6 when idle |
+| With spread groups, a zone has several leaders. Each replacement raised the backoff of the next: 80 ms, 640 ms, 2 s. | A member that has been silent since before a replacement is no successor. | 84 before, 4 after |
+
+On an idle machine at 90,000/s, the elections then took 0.24 and 0.25 s.
+
+Deferred appends left one follower too few segments to notice 3% loss: over 1 s in one of 12 seeds. Halving the prior count still left one. A node now also announces the loss that all its other links have, and the 12 seeds took 0.45 to 0.88 s
+with a variant that used any two links. That variant was dropped on paper, because a lossy zone would make every node look lossy.
+
+The shorter allowance for silence made sudden overloads on two shared cores replace more healthy leaders. Seeds with a failover in `TestSaturationDoesNotKeepReplacingLeaders/shared_cores`:
+
+| Version | Seeds |
+|---|---|
+| Before | About 1 of 30 |
+| With the allowance for silence | 6 of 48 |
+| Also 1 s more silence while the shared cores are saturated (dropped) | 4 of 48, with a flaw in the simulator's idle time. It missed slowness in the first 250 ms, before the leader's report arrives. |
+| Instead, a tick on saturated shared cores adds at most 10 ms of evidence; and latency cannot use up a saturated member's silence | 3 of 100 |
+| **Also the earlier rule while a recent overload's allowance is above 1 s** | 3 of 150 |
+
+In the one remaining seed that was traced, iterations of over a second made the leader's log look blocked.

@@ -22,3 +22,41 @@ votes name. In the smallest cluster the second rank is the other node of the lea
 both leaders in one zone. Elections skip silent members, so the loss of that zone costs no additional rank.
 
 In the simulator with costs, at 15,000/s and before the event loop, a successor in another zone raised the median from 10.5 to 12.8 ms.
+
+## Placement by load
+
+**Problem.** Ten nodes with one core each did not hold 50,000/s, and stalled for seconds without a fault, on 2.5 cores in all. The suspects were the collector,
+checkpoints, blocking system calls and admission. CPU time by node and second showed none of them: the order leader was at 100% of its core from about 55,000/s,
+and its followers at 20%. The stalls were the [backlog of that overload](../overload/backlog-after-failure.md#on-real-processes). In its profile the collector had 2% and checkpoints 3.5%.
+
+Figures are single runs on a busy host with at most 0.5% steal time, unless stated. Utilization is that of the order nodes.
+
+| Leaders | 10,000 to 15,000/s | 45,000/s | 120,000/s |
+|---|---|---|---|
+| One node | 43% and 4 × 12% | 72 to 87%; p99 46 to 95 ms | Not reached; 60,000/s commits 40,000/s |
+| Always spread | 5 × 37% | 5 × 47%; p99 41 ms | 5 × 80%, and an overload after 6 s |
+
+Always spreading doubles the CPU time at a low load, because each leader pays for its own rounds. With later savings per checkout, spread leaders
+had a p99 of 44 ms at 120,000/s. [The failure runs](../overload/backlog-after-failure.md#on-real-processes) have the figures of an idle machine.
+
+**Decision.** Each member announces its utilization in its probes, and all compute one plan from them (`replication/placement`). The plan is a term of the existing
+score, so elections and transfers follow it without a message of their own. No metadata group is involved, so it works while that is down.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What is load? | The process's CPU time; the busy share of its cores | The cores. That includes the kernel's networking and steal time, and nodes that share cores report the same value, so they never spread. `/proc/stat` is read only while a member is over 15%. |
+| When do groups return to one leader? | A low utilization; a low growth of the logs | The growth, relative to that at which one leader was busy. The table shows that spread nodes at 37% can mean one leader at 43%, or at 70%. |
+| Who decides a failover's successors? | Measured utilization; fixed weights by slots | Weights. All survivors then agree, and one election suffices. Rank alone would give all orphans to one node. |
+| What is speed? | A microbenchmark; a model of a leader's cost; equal work compared | Equal work. A benchmark would make a leader look slow for its own hyperthread. A model's error (a payment leader costs 1.4 followers, an order leader 2.2) exceeds the differences that matter. Neither was built. |
+| A sole leader has no peer | Assume the median; try another member | One trial when it is busy for the first time or saturated, at most once in 5 minutes. It also frees a saturated leader on a slow link. |
+| A leader that was paused is demoted for 5 minutes | Keep that; a backoff | While spread, 1 s, and eight times as long after each repetition. Otherwise a returning zone would lead nothing. |
+
+Wrong guesses, each found in a real run:
+
+- **That an inventory leader should always be alone.** With a zone down, five groups have three nodes. Moving an order group off the inventory leader 70 ms after the election added
+  a transfer to the backlog. Doing it 6 s later was followed by a p99 of 57 to 93 ms instead of 28 to 46, at 90,000/s on an idle machine (one run): every commit then waits for two busy nodes instead of one.
+  Such a move now needs 80% at its source, 20 points less at its target, and 2 s without another change.
+- **That one second of utilization compares two leaders.** The one with the failover's backlog looked slow, and its group moved twice. Leaders are compared after 4 s, and only above 40%.
+- **That ticks measure time.** A paused member's first tick covered 15 s, so it ended the spreading, or started it, for the whole set.
+
+Not measured: unequal real machines. The simulator has a sole leader that is three times slower, and the unit tests a model.

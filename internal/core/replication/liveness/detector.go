@@ -28,6 +28,8 @@ const (
 	// Above saturationAllowance, a member's iterations are longer than its rounds. Its latency is then that of its queues,
 	// which is no fault, and predicts its silence.
 	saturationAllowance = 2 * TickInterval
+	// Above maxBoundedAllowance, its iterations are longer than a tick, and can grow without bound.
+	maxBoundedAllowance = loadGain * TickInterval
 	// iterationGrowthFactor is how much longer than its last latency a saturated member may be silent while its backlog grows.
 	iterationGrowthFactor = 4
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0. Silence reaches it in 200 ms.
@@ -175,11 +177,10 @@ func (d *Detector) GetAllowedLatency(member int) time.Duration {
 
 // getExcessSilence returns by how much a member's probe is later than the network and the iterations of both nodes
 // explain. Probes wait for no disk and no queue of requests, so a busy member is excused for far less silence than latency.
-// Only iterations that are longer than a tick can grow without bound.
 func (d *Detector) getExcessSilence(member int) time.Duration {
 	l, overdueTime := &d.links[member], d.getOverdueTime(member)
 	allowance := max(l.last.loadAllowance, d.monitor.load.allowance)
-	if overdueTime == 0 || allowance > loadGain*TickInterval {
+	if overdueTime == 0 || allowance > maxBoundedAllowance || d.loadAllowances[member] > maxAllowance/2 { // The last means a recent overload.
 		return -suspicionEvidence
 	}
 	return overdueTime - latencyFactor*l.roundTrip - l.loss.getLatency() - allowance/2 - latencyMargin - d.getBackoff(member)
@@ -220,17 +221,23 @@ func (d *Detector) updateSuspects() {
 		}
 		d.updateLoadAllowance(member)
 		slowness, overdueTime := d.getLatency(member)-d.GetAllowedLatency(member), d.getOverdueTime(member)
+		if d.links[member].last.loadAllowance > maxBoundedAllowance { // No latency may use up the silence of its next iteration.
+			slowness = min(slowness, -d.loadAllowances[member]/2)
+		}
 		if d.hasBlockedLog(member) {
 			slowness = max(slowness, maxSlowness)
 		}
 		if backoff := d.getBackoff(member); slowness+overdueTime+backoff <= 0 {
 			d.backoff -= backoff / smoothingTicks
 		}
-		if d.hasQuorum {
-			d.addEvidence(member, max(min(slowness, maxSlowness)+overdueTime, d.getExcessSilence(member)))
-		} else { // The fault is more likely this node's own.
-			d.addEvidence(member, -suspicionEvidence)
+		excess := max(min(slowness, maxSlowness)+overdueTime, d.getExcessSilence(member))
+		switch {
+		case !d.hasQuorum: // The fault is more likely this node's own.
+			excess = -suspicionEvidence
+		case excess > maxContendedEvidence && !d.suspects.Contains(member) && d.monitor.isContended():
+			excess = maxContendedEvidence
 		}
+		d.addEvidence(member, excess)
 	}
 }
 

@@ -207,3 +207,21 @@ func TestLeadersThatFailTogetherGetNoBackoffFromEachOther(t *testing.T) {
 		t.Errorf("the second leader is degraded after %d ticks, expected %d", actual, expected)
 	}
 }
+
+func TestContendedCoresDelaySuspicionWithinBound(t *testing.T) {
+	measure := func(idleShare float64) int {
+		c := newTestCluster()
+		getZero := func() time.Duration { return 0 }
+		for _, n := range c.nodes {
+			n.monitor.sensors = Sensors{
+				CoreCount: 2, ReadCPUTime: getZero, ReadRunQueueTime: getZero,
+				ReadIdleTime: func() time.Duration { return time.Duration(idleShare * float64(c.now.Sub(time.Unix(0, 0)))) },
+			}
+		}
+		c.nodes[1].isPaused = true
+		return c.countTicksUntilDegraded(1)
+	}
+	if idleCount, contendedCount := measure(0.5), measure(0); idleCount > 10 || contendedCount < 20 || contendedCount > 40 {
+		t.Errorf("a silent member is degraded after %d ticks beside idle cores and %d on contended ones, expected at most 10, and 20 to 40", idleCount, contendedCount)
+	}
+}

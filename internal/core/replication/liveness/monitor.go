@@ -38,9 +38,10 @@ type Monitor struct {
 	tickCount   int
 	tickedAt    time.Time
 	// startedAt is the zero of readClock.
-	startedAt time.Time
-	load      loadMeter
-	sync      syncMeter
+	startedAt  time.Time
+	load       loadMeter
+	sync       syncMeter
+	contention contentionMeter
 }
 
 // NewMonitor takes a value that no other process of the node has had.
