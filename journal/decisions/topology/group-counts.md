@@ -46,3 +46,17 @@ One group per kind saves a quarter of the CPU at the customer's rate, and holds 
 
 4/1/2 is the fastest. But with it a payment leader limited to 20 Mbit/s only just fills its link, the failure detector leaves it in place, and p99 stays at 70 ms.
 4/1/4 passes that test, and probably costs the target of 1.2 cores. A detector that sees a full link would allow 4/1/2.
+
+## Six, two and two on a large machine
+
+Quiet 32-vCPU machines, without profile-guided optimization, 15 to 20 s per run; one run each. The two series met different hosts, whose costs differ by a fifth.
+
+| Load | 4/1/4 | 6/2/2 | 8/2/4 |
+|---|---|---|---|
+| 15,000/s: cores; p50 | 1.7; 10.6 ms | 1.7; 10.8 ms | 1.9; 12.0 ms |
+| First host: busiest order and inventory loop | 56% and 56% at 400,000/s | 63% and 52% at 550,000/s, overloaded | 50% and 55% at 550,000/s, overloaded |
+| Second host, 450,000/s: the same; p50/p99 | 81% and 77%; 121/893 ms | 58% and 46%; 41/160 ms, and 471/5,636 ms with 3.9% steal | |
+
+With 6/2/2 no loop limits the rate before the machine's cores do, and the low rate costs the same. `dev` chooses it from 24 cores on.
+`init` keeps 4/1/4: it does not know the machines, a second inventory group adds a branch to a sixth of the carts, and two payment groups leave fewer leaders to spread.
+On two crowded cores at 35,000/s, 1/1/1 cost 53.5 µs against 56.0 and 55.0, and overloaded in its second run, so `dev` does not choose fewer groups on small machines.
