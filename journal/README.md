@@ -37,6 +37,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/client
 
+- [Reads without goroutines in the client and the generator](decisions/client/asynchronous-reads.md)
 - [A batch ends with the context of any of its checkouts](decisions/client/batch-cancellation.md)
 - [The Go client: HTTP/2, routing and one retry loop](decisions/client/go-client.md)
 
@@ -46,6 +47,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The coordinator is five packages, and a kind of write is one specification](decisions/commit/coordinator-packages.md)
 - [Followers that apply only commits](decisions/commit/follower-apply.md)
 - [A group's timestamps come from a majority of its clocks, and never decrease](decisions/commit/group-time.md)
+- [A hold is a committed purchase, and its expiry a release that the leader requests](decisions/commit/holds.md)
 - [Scope and lifetime of idempotency keys](decisions/commit/key-scope.md)
 - [Logging accounts with their commits](decisions/commit/logged-accounts.md)
 - [Explicit decision or parallel commit](decisions/commit/parallel-commit.md)
@@ -54,6 +56,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
 - [Confirming reads](decisions/commit/reads.md)
 - [Reservations instead of locks](decisions/commit/reservations.md)
+- [A sale is judged by the attempt's timestamp, at inventory](decisions/commit/timed-sales.md)
 
 ### decisions/network
 
@@ -70,11 +73,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/performance
 
+- [What forwarding costs](decisions/performance/forwarding.md)
 - [Libraries](decisions/performance/libraries.md) (superseded)
+- [Rounds that overlap](decisions/performance/overlapping-rounds.md)
 - [Batch intervals](decisions/performance/pacing.md)
 - [Rounds](decisions/performance/rounds.md)
 - [Event loops that share a thread](decisions/performance/runtime.md)
 - [A decline takes three rounds, with its witness](decisions/performance/sell-out-latency.md)
+- [Equal reads share a call](decisions/performance/shared-reads.md)
 - [Loops are placed on threads by load](decisions/performance/thread-placement.md)
 
 ### decisions/recovery
@@ -99,6 +105,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/replication
 
+- [The Host cuts its own appends](decisions/replication/catch-up.md)
+- [Deferred appends](decisions/replication/deferred-appends.md)
 - [Failover](decisions/replication/failover.md)
 - [One failure detector and one leadership score](decisions/replication/failure-detector.md)
 - [Where leaders run](decisions/replication/leader-placement.md)
@@ -148,6 +156,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
 - [CPU per checkout](experiments/performance/cpu-cost.md)
 - [Fan-in at leaders](experiments/performance/fan-in.md)
+- [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
+- [The order leader's CPU time](experiments/performance/order-leader.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 
@@ -391,6 +401,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A disk that was set aside during a change of run directory returned undetected](bugs/recovery/previous-mark-hid-later-lineage.md) (superseded)
 - [A reboot before a consistent copy was confirmed stopped the cluster](bugs/recovery/reboot-before-copy-was-confirmed.md) (superseded)
 - [A rebooted majority waited while the other two members had full disks](bugs/recovery/reboot-beside-full-disks.md)
+- [A reboot in a restore's first election left the group waiting for empty disks](bugs/recovery/reboot-in-first-election.md)
 - [A refund created money after an accepted loss](bugs/recovery/refund-created-money-after-accepted-loss.md) (superseded)
 - [The refund of a lost sale added stock](bugs/recovery/refund-restocked-lost-sale.md) (superseded)
 - [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md) (superseded)
@@ -429,7 +440,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/replication
 
-- [A catch-up over slow links deposes its leader (open)](bugs/replication/catch-up-deposed-slow-leader.md)
+- [A catch-up over slow links deposed its leader](bugs/replication/catch-up-deposed-slow-leader.md)
 - [A disk stall under load delayed a later failover by 12 s](bugs/replication/disk-stall-delayed-later-failover.md)
 - [A leader that reached one follower kept leading, and stopped all checkouts](bugs/replication/relayed-leader-kept-leading.md)
 - [A saturated leader was replaced during one long iteration](bugs/replication/saturated-leader-silence.md)
@@ -459,6 +470,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
 - [A pull from a slow member kept the leader's snapshots out](bugs/storage/slow-pull-excluded-leader-snapshot.md)
 - [Open sstables used up the descriptors](bugs/storage/sstable-descriptors.md)
+- [A torn segment header kept a full disk from starting](bugs/storage/torn-header-on-full-disk.md)
 - [A follower that could not apply kept gigabytes of entries](bugs/storage/unapplied-log-memory.md)
 - [`status` blamed a missing manifest for a store that was not migrated](bugs/storage/unmigrated-store-message.md)
 - [A bad sector in the log prevented every start](bugs/storage/unreadable-log-blocks.md)
