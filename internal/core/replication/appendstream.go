@@ -19,6 +19,8 @@ type appendStream struct {
 	isCatchingUp bool
 	// needsProbe asks for an append without entries, whose rejection reveals a loss.
 	needsProbe bool
+	// unacknowledgedTicks counts a catch-up's ticks with entries in flight since its last acknowledgement.
+	unacknowledgedTicks int
 	// creditBytes is as of creditedIndex, the group's deliveredIndex at the last Flush; see getPacedBytes.
 	creditBytes   int
 	creditedIndex uint64
@@ -58,7 +60,7 @@ func (g *raftGroup) observeAppendResponse(member int, m *pb.Message) {
 	case m.GetReject():
 		*s = appendStream{}
 	default:
-		s.acknowledgedIndex = max(s.acknowledgedIndex, m.GetIndex())
+		s.acknowledgedIndex, s.unacknowledgedTicks = max(s.acknowledgedIndex, m.GetIndex()), 0
 		s.sentIndex, s.dueIndex = max(s.sentIndex, m.GetIndex()), max(s.dueIndex, m.GetIndex())
 		g.set.deferral.observeAcknowledgement(g, member, m.GetIndex())
 	}

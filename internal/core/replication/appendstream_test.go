@@ -224,16 +224,53 @@ func TestCatchUpWindowFollowsQueueOfLink(t *testing.T) {
 
 func TestCatchUpProbesAfterRaftHasSkippedLostEntries(t *testing.T) {
 	f := newStreamFixture()
-	for range 20 {
-		f.propose(initialWindowBytes/4, 2, 3)
-	}
-	f.commit(2, 3)
-	f.offerEntries(1, 0)
-	f.flushAfter(0)
+	f.fillWindowWithLostEntries()
 	f.propose(1, 1, 2, 3)
 	f.offerEntries(1, 20) // The follower has restarted, so raft probes at the end of an idle log.
 	f.flushAfter(TickInterval)
 	if f.sentIndexes[1] < 20 {
 		t.Fatalf("the last append ends at index %d, expected one that a follower without entry 20 rejects", f.sentIndexes[1])
+	}
+}
+
+// fillWindowWithLostEntries starts a catch-up of member 1, which acknowledges nothing.
+func (f *streamFixture) fillWindowWithLostEntries() {
+	for range 20 {
+		f.propose(initialWindowBytes/4, 2, 3)
+	}
+	f.commit(2, 3)
+	f.lastTickDeliveredIndex = f.deliveredIndex // Recent commits would widen the window.
+	f.offerEntries(1, 0)
+	f.flushAfter(0)
+}
+
+func TestCatchUpProbesWhileRaftRepeatsGrowingAppend(t *testing.T) {
+	f := newStreamFixture()
+	f.fillWindowWithLostEntries()
+	f.appendCounts[1] = 0
+	for range probeTicks {
+		f.propose(100, 2, 3)
+		f.offerEntries(1, 0)
+		f.tickCatchUp()
+		f.flushAfter(TickInterval)
+	}
+	if f.appendCounts[1] != 1 {
+		t.Fatalf("the follower got %d appends in %d ticks without an acknowledgement, expected one probe", f.appendCounts[1], probeTicks)
+	}
+}
+
+func TestUnresponsiveGroupLeavesCatchUpWindowToOthers(t *testing.T) {
+	unresponsive, other := newStreamFixture(), newStreamFixture()
+	unresponsive.fillWindowWithLostEntries()
+	other.host, other.set = unresponsive.host, unresponsive.set
+	other.host.groups = append(other.host.groups, other.raftGroup)
+	other.fillWindowWithLostEntries()
+	lostIndex := unresponsive.peers[1].stream.sentIndex
+	for range unresponsiveTicks {
+		unresponsive.tickCatchUp()
+		other.flushAfter(TickInterval)
+	}
+	if sentIndexes := [2]uint64{unresponsive.peers[1].stream.sentIndex, other.peers[1].stream.sentIndex}; sentIndexes[0] != lostIndex || sentIndexes[1] == 0 {
+		t.Fatalf("the groups have sent up to %v, expected %d and more than 0", sentIndexes, lostIndex)
 	}
 }

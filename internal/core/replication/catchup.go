@@ -23,6 +23,10 @@ const (
 	catchUpBytesPerTick = 64 << 10
 	// minStalledTicks without a commit end that limit. An overloaded leader has shorter pauses, which a burst would lengthen.
 	minStalledTicks = 6
+
+	// Appends in flight may be lost, and raft sends no probe while its own appends grow. So a stream probes after every
+	// probeTicks without an acknowledgement. From unresponsiveTicks on it only probes, and leaves the window to the other groups.
+	probeTicks, unresponsiveTicks = 4, 40
 )
 
 // catchUpWindow bounds the bytes in flight to one member of a replica set, for all groups in which it catches up.
@@ -56,7 +60,7 @@ func (s *replicaSet) continueCatchUps(now time.Time) {
 		w, inflightBytes, liveBytes, isCatchingUp := &s.catchUpWindows[member], 0, 0, false
 		for _, g := range s.host.groups {
 			if g.set == s {
-				if stream := &g.peers[g.FindMember(node)].stream; stream.isCatchingUp {
+				if stream := &g.peers[g.FindMember(node)].stream; stream.usesCatchUpWindow() {
 					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex)
 					liveBytes, isCatchingUp = liveBytes+g.tickCommittedBytes, true
 				}
@@ -70,7 +74,7 @@ func (s *replicaSet) continueCatchUps(now time.Time) {
 		}
 		w.usedAt = now
 		if g := w.timed.group; g != nil {
-			if stream := &g.peers[g.FindMember(node)].stream; stream.term != w.timed.term || stream.sentIndex < w.timed.index {
+			if stream := &g.peers[g.FindMember(node)].stream; stream.term != w.timed.term || stream.sentIndex < w.timed.index || stream.unacknowledgedTicks >= unresponsiveTicks {
 				w.timed = timedEntry{}
 			} else if stream.acknowledgedIndex >= w.timed.index {
 				w.resize(now, now.Sub(w.timed.sentAt), s.GetRoundTrip(member))
@@ -92,7 +96,7 @@ func (s *replicaSet) fillWindow(now time.Time, setMember, windowBytes, inflightB
 		}
 		member := g.FindMember(s.members[setMember])
 		stream := &g.peers[member].stream
-		if !stream.isCatchingUp || stream.sentIndex == stream.dueIndex {
+		if !stream.usesCatchUpWindow() || stream.sentIndex == stream.dueIndex {
 			continue
 		}
 		if maxBytes := min(g.getPacedBytes(stream), windowBytes/2); maxBytes > 0 {
@@ -125,8 +129,17 @@ func (g *raftGroup) tickCatchUp() {
 		g.commitTick = g.host.tickCount
 	}
 	for i := range g.peers {
-		if s := &g.peers[i].stream; s.isCatchingUp {
-			s.creditBytes += catchUpBytesPerTick
+		s := &g.peers[i].stream
+		if !s.isCatchingUp {
+			continue
+		}
+		if s.creditBytes += catchUpBytesPerTick; s.acknowledgedIndex < s.sentIndex {
+			s.unacknowledgedTicks++
+			s.needsProbe = s.needsProbe || s.unacknowledgedTicks%probeTicks == 0
 		}
 	}
+}
+
+func (s *appendStream) usesCatchUpWindow() bool {
+	return s.isCatchingUp && s.unacknowledgedTicks < unresponsiveTicks
 }

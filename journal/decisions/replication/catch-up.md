@@ -27,6 +27,12 @@ Simulated, one seed. The quorum needs two members that missed 2 s at 15,000/s.
 Shorter rounds make more and smaller entries, so the last two columns have different backlogs.
 The longest wait in `TestCatchUpOfReturnedZoneDelaysCheckoutsLittle` fell from 99 to 53 ms, without the special limits for scaled-out clusters.
 
+## Lost appends
+
+Lost appends stay in the window until a rejection, and the first version relied on Raft's probes for that. A restarted node then stayed `recovering` for 120 s in all its groups.
+The first fix covered an idle log. Two more cases were found by reading, and shown by unit tests: Raft's repeated append is no probe while the log grows, and a group whose follower
+answers nothing kept the window from the others. A stream now probes after 100 ms without an acknowledgement, and leaves the window after 1 s.
+
 ## Limits
 
 An entry is never divided, and can have 256 KiB, which takes 200 ms at 10 Mbit/s. Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
