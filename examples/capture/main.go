@@ -5,6 +5,7 @@
 //
 // An event has two identifiers. EventID names the movement of money, and Refund.RefundID the occurrence. They differ
 // after a restore has lost a refund that is then repeated: the card must not be refunded again, but the books need the new refund.
+// The database has also forgotten what such a refund has paid, so this consumer never returns more than the card has left.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/events.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
@@ -14,12 +15,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
 	"log"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -66,13 +69,13 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 			return err
 		}
 		for _, event := range page.Data {
-			if err := errors.Join(settlePayment(event), recordRefund(event)); err != nil {
+			if err := errors.Join(settlePayment(event, cursorPath+".refunds"), recordRefund(event)); err != nil {
 				return err
 			}
 		}
 		// Saving after the page is settled means that a crash repeats events and never skips one.
 		options.Cursor = page.NextCursor
-		if err := saveCursor(cursorPath, options.Cursor); err != nil {
+		if err := replaceFile(cursorPath, []byte(options.Cursor)); err != nil {
 			return err
 		}
 		if len(page.Data) == 0 && !page.HasMore && options.Wait == 0 {
@@ -83,20 +86,45 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 
 // settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
 // so that a repeated event moves no money.
-func settlePayment(event client.Event) error {
+func settlePayment(event client.Event, refundDirectory string) (err error) {
 	order := event.Order
 	if order.Payment.Authorization == "" {
 		return nil // The order was paid from a stored balance, which also gets its refund.
 	}
 	action, amount := "capture", order.Total // The total can be less than the authorized amount.
 	if event.Refund != nil {
-		action, amount = "refund", event.Refund.Amount // An order can have several refunds, each with its own EventID.
+		action = "refund" // An order can have several refunds, each with its own EventID.
+		if amount, err = reserveRefund(event, refundDirectory); err != nil {
+			return err
+		}
 	}
 	if amount == 0 {
 		return nil // A refund can return only units.
 	}
-	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
+	_, err = fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
 	return err
+}
+
+// reserveRefund returns the amount to pay for an EventID, which never changes, and is at most what the order's other
+// refunds have left. One file per order stands in for a table outside checkoutdb, or for the processor's list of refunds.
+func reserveRefund(event client.Event, directory string) (int64, error) {
+	path, amounts := filepath.Join(directory, event.OrderID), map[string]int64{}
+	saved, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(saved, &amounts)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = os.MkdirAll(directory, 0o755)
+	}
+	if amount, isReserved := amounts[event.EventID]; isReserved || err != nil {
+		return amount, err
+	}
+	remainder := event.Order.Total
+	for _, amount := range amounts {
+		remainder -= amount
+	}
+	amounts[event.EventID] = min(event.Refund.Amount, remainder)
+	saved, _ = json.Marshal(amounts) // It cannot fail for this type.
+	return amounts[event.EventID], replaceFile(path, saved)
 }
 
 // recordRefund stands in for the books. Store one row per EventID, and replace it if its RefundID differs: the database has
@@ -110,13 +138,13 @@ func recordRefund(event client.Event) error {
 	return err
 }
 
-// saveCursor replaces the file atomically.
-func saveCursor(path, cursor string) error {
+// replaceFile is atomic.
+func replaceFile(path string, content []byte) error {
 	file, err := os.Create(path + ".tmp")
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(cursor)
+	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

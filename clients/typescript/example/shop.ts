@@ -10,6 +10,7 @@ export interface Processor {
   voidAuthorization(authorization: string): Promise<void>;
   capture(key: string, authorization: string, amount: number): Promise<void>;
   refund(key: string, authorization: string, amount: number): Promise<void>;
+  listRefunds(authorization: string): Promise<{ key: string; amount: number }[]>;
 }
 
 /** Returns the price to show, or undefined if the SKU cannot be bought. The store checks it again, by its own time. */
@@ -37,6 +38,10 @@ export async function payForHold(client: Client, processor: Processor, hold: Hol
 /** Moves the money of one event. event_id makes a repeat harmless. */
 export async function settleEvent(processor: Processor, { event_id, order, refund }: FeedEvent): Promise<void> {
   if (!order.payment) return;
-  if (!refund) await processor.capture(event_id, order.payment.authorization, order.total);
-  else if (refund.amount > 0) await processor.refund(event_id, order.payment.authorization, refund.amount);
+  const { authorization } = order.payment;
+  if (!refund) return processor.capture(event_id, authorization, order.total);
+  // After a restore, the store may have forgotten refunds that the card has received.
+  const paid = await processor.listRefunds(authorization);
+  const amount = Math.min(refund.amount, paid.reduce((remainder, { amount }) => remainder - amount, order.total));
+  if (amount > 0 && !paid.some(({ key }) => key === event_id)) await processor.refund(event_id, authorization, amount);
 }

@@ -23,6 +23,7 @@ const processor: Processor = {
   voidAuthorization: (authorization) => printCall("void", authorization),
   capture: (key, authorization, amount) => printCall("capture", amount, authorization, key),
   refund: (key, authorization, amount) => printCall("refund", amount, authorization, key),
+  listRefunds: () => Promise.resolve([]),
 };
 
 const escapeHtml = (value: string | number) => String(value).replace(/[&<>"']/g, (character) => `&#${character.charCodeAt(0)};`);

@@ -3,7 +3,8 @@ import { spawn } from "node:child_process";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { type Checkout, consumeEvents, type Outcome } from "../src/index.js";
+import { type Processor, settleEvent } from "../example/shop.js";
+import { type Checkout, consumeEvents, type FeedEvent, type Outcome } from "../src/index.js";
 import { DevCluster, waitUntil } from "./cluster.js";
 
 const cluster = new DevCluster();
@@ -43,6 +44,15 @@ test("a hold is released, and an order is refunded in part", async () => {
   const order = requireValue(await client.checkOut("bob", "cart", cart));
   const refund = requireValue(await client.refundOrder(order.order_id, "return", { amount: 100, lines: [{ sku: "held", quantity: 1 }], restock: true }));
   assert.deepEqual([refund.amount, (await client.getOrder(order.order_id)).refunded_amount, await getStock()], [100, 100, [2]]);
+});
+
+test("a closing refund pays only what a partial one that a restore lost has left", async () => {
+  const paid = [{ key: "lost", amount: 100 }];
+  const processor = { listRefunds: () => Promise.resolve(paid), refund: (key: string, _: string, amount: number) => Promise.resolve(void paid.push({ key, amount })) };
+  const event = { event_id: "closing", order: { total: 300, payment: { authorization: "card" } }, refund: { amount: 300 } };
+  await settleEvent(processor as unknown as Processor, event as FeedEvent);
+  await settleEvent(processor as unknown as Processor, event as FeedEvent);
+  assert.deepEqual(paid.slice(1), [{ key: "closing", amount: 200 }]);
 });
 
 test("each checkout commits once, and reaches one partition once, while leaders are killed and paused", async () => {

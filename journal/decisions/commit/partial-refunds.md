@@ -42,6 +42,22 @@ Salvage recomputes every kept refund's sums. No response has them, so replays do
 
 The response to a checkout has no `refunded_amount`: a record does not say which release wrote it, and a replay must equal that release's response. All reads have it.
 
+## A restore that loses a paid refund
+
+An order of 300 has a partial refund of 100, which the card receives, and a closing one of 200. A restore loses both, and the closing one is repeated first. It now returns 300 under its old `event_id`.
+If the consumer had seen the original, the processor pays nothing more, and the sum is right. If not, the card got 400.
+
+No identifier can prevent that. The restored cluster, and the request that it gets, equal those of a history without the partial refund, in which 300 is right.
+
+| Option | Result |
+|---|---|
+| The amount in `event_id` | The card gets 600 if the consumer had seen the original. |
+| Refuse refunds without `amount` of restored orders | Breaks every ordinary refund after a restore, and a new partial refund can exceed the card in the same way. |
+| Pay up to the event's `order.refunded_amount` | Underpays a new refund that follows a lost one which nobody repeats. |
+| **The consumer pays at most the total less what its other keys have paid** | Chosen, in both examples and the guide. Only the consumer and the processor remember the lost refund. |
+
+The event's amount stays a known issue, `restore-forgets-paid-refund`.
+
 ## Checks
 
 3,000 new seeds passed with 2,324 partial refunds and 724 `refund_exceeds_order`. The only failure on the way was the checker's: it took a feed's two events of one order for two reads of it.
