@@ -18,6 +18,8 @@ type detector struct{ packagePath, testName string }
 // randomSeeds detects most bugs. The others are too rare for a quick test, and have a scenario.
 var randomSeeds = detector{".", "TestSeedRange"}
 
+var resizeSeeds = detector{"./resize", "TestRandomFaultsWithResizes"}
+
 var plantedBugs = []struct {
 	name failpoint.Name
 	detector
@@ -47,6 +49,14 @@ var plantedBugs = []struct {
 	{failpoint.VotePastBarrier, randomSeeds, `inconsistent backup`},
 	{failpoint.AcceptAllOnTakeover, randomSeeds, wrongResult + `|has the quantity`},
 	{failpoint.DeclineOnContention, randomSeeds, `not linearizable`},
+
+	{failpoint.ThawOnTimer, resizeSeeds, `lost cutover`},
+	{failpoint.SkipFinalRound, resizeSeeds, `incomplete copy`},
+	{failpoint.CutOverBeforeDrain, resizeSeeds, `incomplete copy`},
+	{failpoint.ResumeWithoutChanges, resizeSeeds, `incomplete copy`},
+	{failpoint.OmitTermOffset, resizeSeeds, wrongResult},
+	{failpoint.ChargeUnderCurrentCoordinator, resizeSeeds, wrongResult},
+	{failpoint.RetireBeforeWitness, detector{"./resize", "TestRollbackOfUnwitnessedCommitRepeatsTheCutover"}, `before its commit was witnessed`},
 }
 
 func TestSimulatorDetectsPlantedBugs(t *testing.T) {
@@ -60,8 +70,8 @@ func TestSimulatorDetectsPlantedBugs(t *testing.T) {
 		}
 		// One processor runs the seeds in order, so the first failure is always the same.
 		command := exec.CommandContext(t.Context(), binaryPaths[bug.packagePath], "-test.cpu=1", "-test.run=^"+bug.testName+"$")
-		if bug.detector == randomSeeds {
-			command.Args = append(command.Args, "-seed-count=4000", "-max-failures=1", "-failure-pattern="+bug.violation)
+		if countFlag := map[detector]string{randomSeeds: "-seed-count=4000", resizeSeeds: "-resize-seed-count=400"}[bug.detector]; countFlag != "" {
+			command.Args = append(command.Args, countFlag, "-max-failures=1", "-failure-pattern="+bug.violation)
 		}
 		command.Dir, command.Env = bug.packagePath, append(os.Environ(), failpoint.Variable+"="+string(bug.name))
 		t.Run(string(bug.name), func(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/metadata"
@@ -65,6 +66,28 @@ func RunWithResizes(seed uint64) Result {
 		s.CheckGuarantees()
 		w.checkConsumers()
 	})
+}
+
+// RunResizeScript is RunScript with spares that groups can move to.
+func RunResizeScript(t *testing.T, script func(s *Scenario)) {
+	t.Helper()
+	config := newScenarioConfig(2, [3]int{1, 1, 1})
+	config.hasTopology, config.hasResizes = true, true
+	runScriptWithConfig(t, config, script)
+}
+
+// StartMove starts a resize that replaces source by one group on spares, and returns that group's ID.
+func (s *Scenario) StartMove(source layout.GroupID) (target layout.GroupID) {
+	var desired []layout.Group
+	for _, group := range s.Layout.ListActiveGroups() {
+		moved := *group
+		for i := 0; group.ID == source && i < layout.ReplicaCount; i++ {
+			moved.Members[i] += layout.NodeID(s.initialLayout.CountStorageNodes())
+		}
+		desired = append(desired, moved)
+	}
+	s.StartResize(desired, time.Hour)
+	return layout.GroupID(len(s.Layout.Groups) - 1)
 }
 
 // StartResize returns once the metadata group has committed the plan.

@@ -102,6 +102,7 @@ func (s *Scenario) RestoreDisks(isReboot bool, copies []GroupCopy) {
 	s.RunFor(100 * time.Millisecond)
 	for _, c := range copies {
 		s.Groups[c.Group] = c.History
+		delete(s.ownership.groups, c.Group)
 	}
 	for _, n := range members {
 		n.StartProcess()
