@@ -696,7 +696,9 @@ components:
               id: {type: integer}
               name: {type: string}
               kind: {$ref: "#/components/schemas/GroupKind"}
-              state: {type: string, enum: [active]}
+              state: {type: string, enum: [planned, importing, active, retired, deleted]}
+              step: {type: integer, description: The step of a resize that has added the group}
+              cutover: {type: object, properties: {id: {type: integer}, term_offset: {type: integer}}}
               members: {type: array, items: {type: integer}}
               leader_ranks: {type: array, items: {type: integer}}
               first_slot: {type: integer}
@@ -1143,6 +1145,9 @@ components:
               committed_checkouts: {type: integer, description: "The orders that the replica has applied since the process started; absent if 0"}
               expired_holds: {type: integer, description: "The holds that the replica has expired as the leader since the process started; absent if 0"}
               late_expiries: {type: integer, description: "Those of them that ended more than 1 s after expires_at; absent if 0"}
+              store_bytes: {type: integer, description: The size of the replica's state files}
+              standby: {type: boolean, description: A resize has yet to activate the group or has retired it}
+              imported_items: {type: integer, description: The progress of a group that a resize is filling}
               empty: {type: boolean, description: The replica has neither stored the creation of its group nor joined it}
               damaged: {type: boolean, description: "The replica's disk is empty, old or corrupt, and it has not caught up since"}
               waiting_for: {type: string}

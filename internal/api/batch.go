@@ -50,7 +50,7 @@ func (e *exchange) addBatchItem(itemErr error) {
 	e.itemErrors = append(e.itemErrors, itemErr)
 	if itemErr == nil {
 		e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
-		e.addCall(e.server.layout.FindGroup(layout.Order, layout.HashSlot(e.request.Owner)))
+		e.addCall(e.server.getLayout().FindGroup(layout.Order, layout.HashSlot(e.request.Owner)))
 	}
 }
 

@@ -42,7 +42,7 @@ func (e *exchange) createRows(operation schema.Operation, targetKind, storageKin
 		}
 		isSeen[string(row.Name)] = true
 		slot := layout.HashSlot(row.Name)
-		key := partition{e.server.layout.FindGroup(targetKind, slot), e.server.layout.FindGroup(storageKind, slot)}
+		key := partition{e.server.getLayout().FindGroup(targetKind, slot), e.server.getLayout().FindGroup(storageKind, slot)}
 		partitions[key] = append(partitions[key], row)
 	}
 	e.request.Operation = operation

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net/url"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ import (
 // maxEventFanOut bounds the groups that are read at once, and so the memory and discarded work of one page.
 const maxEventFanOut = 64
 
+// A cursor that is ahead of the node's layout waits for layoutTimeout.
+const layoutTimeout, layoutPollInterval = 200 * time.Millisecond, 5 * time.Millisecond
+
 // handleEvents serves a page of a partition. With a wait, it reads again whenever a group reports events in the partition.
 func (e *exchange) handleEvents() {
 	slots, isValid := e.bindPartition()
@@ -26,28 +30,28 @@ func (e *exchange) handleEvents() {
 	if !isValid {
 		return
 	}
-	groups := e.server.layout.ListGroups(layout.Order)
-	segments := cursor.ListSegments(groups, slots)
+	// A new cursor, and one before version 3, has the groups of the cluster file.
+	segments := cursor.ListSegments(e.server.getLayout().GetInitial().ListGroups(layout.Order), slots)
 	w, isOK := e.startPage(cursor.List{GroupCount: len(segments), PositionCount: len(segments), Segments: segments}, (*render.Renderer).AppendEvent)
 	if !isOK {
 		return
 	}
-	if slices.ContainsFunc(w.cursor.Segments, func(s cursor.Segment) bool {
-		return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return group.ID == s.Group })
-	}) {
-		w.failPage(schema.CursorInvalidated)
-		return
-	}
 	var subscription *feedSubscription
-	if wait > 0 { // It precedes the first read, so no event can fall between the two.
-		subscription = e.server.feedWatcher.subscribe(e.server.backend, w.cursor.Segments)
-		defer subscription.cancel()
-	}
+	defer func() { subscription.cancel() }()
 	for waitEnd := e.startedAt.Add(wait); ; w.hasRead, w.deadline = false, time.Now().Add(maxPageDuration) {
+		if !w.followSuccessors() {
+			return
+		}
+		// It precedes the read, so no event can fall between the two.
+		if wait > 0 && (subscription == nil || !slices.Equal(subscription.segments, w.cursor.Segments)) {
+			subscription.cancel()
+			subscription = e.server.feedWatcher.subscribe(e.server.backend, w.cursor.Segments)
+		}
 		isAtEnd, isOK := w.readSegments()
 		switch {
 		case !isOK:
 			return
+		case w.itemCount == 0 && w.hasFinishedSegment(): // Its successors can have events.
 		case w.itemCount == 0 && !isAtEnd && time.Now().After(waitEnd):
 			w.finishPage(true)
 			w.output = append(w.output[:len(w.output)-1], `,"has_more":true}`...)
@@ -57,6 +61,35 @@ func (e *exchange) handleEvents() {
 			return
 		case !e.reserveBytes(w.limit * typicalItemBytes):
 			return
+		}
+	}
+}
+
+func (w *pageWriter) hasFinishedSegment() bool {
+	return slices.ContainsFunc(w.cursor.Positions, func(position []byte) bool { return bytes.Equal(position, schema.FeedEnd) })
+}
+
+// followSuccessors moves the cursor past the retired groups that it has finished. Another node can have learned of a cutover
+// a moment earlier, so it waits for a later layout. If it returns false, it has set a problem.
+func (w *pageWriter) followSuccessors() (isOK bool) {
+	for deadline := time.Now().Add(layoutTimeout); ; time.Sleep(layoutPollInterval) {
+		l, isKnown := w.server.getLayout(), true
+		for _, s := range w.cursor.Segments {
+			if int(s.Group) >= len(l.Groups) || !l.Groups[s.Group].HasServed() {
+				isKnown = false
+			} else if g := &l.Groups[s.Group]; g.Kind != layout.Order || s.Slots.First < g.FirstSlot || s.Slots.End > g.EndSlot {
+				w.failPage(schema.CursorInvalidated)
+				return false
+			}
+		}
+		if isKnown {
+			if w.cursor.FollowSuccessors(l); !w.hasFinishedSegment() {
+				return true
+			}
+		}
+		if time.Now().After(deadline) {
+			w.failPage(schema.Unavailable)
+			return false
 		}
 	}
 }
@@ -129,7 +162,7 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 // addSegmentCall filters by the segment's slots, unless it is a whole group.
 func (e *exchange) addSegmentCall(segment cursor.Segment, position []byte, limit int) {
 	request := schema.Request{Operation: schema.ListEvents, Cursor: position, Limit: limit}
-	if group := &e.server.layout.Groups[segment.Group]; segment.Slots != (schema.SlotRange{First: group.FirstSlot, End: group.EndSlot}) {
+	if group := &e.server.getLayout().Groups[segment.Group]; segment.Slots != (schema.SlotRange{First: group.FirstSlot, End: group.EndSlot}) {
 		request.Filter = schema.NewListFilter()
 		request.Filter.Slots = segment.Slots
 	}

@@ -139,7 +139,7 @@ func (e *exchange) callGroup(group layout.GroupID) *schema.Response {
 // addSlotCall encodes e.request for the group of e.slot.
 func (e *exchange) addSlotCall(operation schema.Operation, kind layout.Kind) {
 	e.request.Operation = operation
-	e.addCall(e.server.layout.FindGroup(kind, e.slot))
+	e.addCall(e.server.getLayout().FindGroup(kind, e.slot))
 }
 
 // getResponse returns the response to the only call. It returns nil, having set a problem, unless the code is OK.

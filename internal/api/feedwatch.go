@@ -49,7 +49,11 @@ func (w *feedWatcher) subscribe(backend Backend, segments []cursor.Segment) *fee
 	return s
 }
 
+// cancel accepts nil.
 func (s *feedSubscription) cancel() {
+	if s == nil {
+		return
+	}
 	s.watcher.mutex.Lock()
 	defer s.watcher.mutex.Unlock()
 	for _, segment := range s.segments {

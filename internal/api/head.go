@@ -90,7 +90,7 @@ const largeRequestBytes = 1 << 20
 func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
-		group := e.server.layout.FindGroup(layout.Order, e.slot)
+		group := e.server.getLayout().FindGroup(layout.Order, e.slot)
 		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.gatewayIndex, admission.Write, group, *e.worker.unsubmitted.findGroup(group))
 		e.connection.backlog.ObserveWrite(isShed)
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:

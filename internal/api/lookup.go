@@ -47,7 +47,7 @@ func (e *exchange) addLookupCalls(operation schema.Operation, kind layout.Kind, 
 	slices.SortFunc(names, bytes.Compare)
 	groupNames := map[layout.GroupID][][]byte{}
 	for _, name := range slices.CompactFunc(names, bytes.Equal) {
-		group := e.server.layout.FindGroup(kind, layout.HashSlot(name))
+		group := e.server.getLayout().FindGroup(kind, layout.HashSlot(name))
 		groupNames[group] = append(groupNames[group], name)
 	}
 	e.request.Operation = operation

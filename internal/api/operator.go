@@ -57,7 +57,7 @@ func (e *exchange) handleRouting() {
 	config := e.server.settings.Load().config
 	nodes := config.Nodes
 	document := routingDocument{ClusterID: config.ClusterID, SlotCount: layout.SlotCount, Hash: "crc32-ieee", IsBusy: e.server.backend.IsBusy()}
-	for _, group := range e.server.layout.Groups {
+	for _, group := range config.Layout.ListActiveGroups() {
 		if isHostedOnly && group.FindMember(e.server.node) < 0 {
 			continue
 		}
@@ -84,7 +84,7 @@ func (e *exchange) handleHealth() {
 		return
 	}
 	name := e.query.Get("leader_of")
-	index := slices.IndexFunc(e.server.layout.Groups, func(group layout.Group) bool { return group.Name == name })
+	index := slices.IndexFunc(e.server.getLayout().Groups, func(group layout.Group) bool { return group.Name == name })
 	if index < 0 {
 		e.failInvalid("leader_of must name a group, got " + decode.Quote([]byte(name)))
 		return
@@ -167,7 +167,7 @@ func (e *exchange) handleMetrics() {
 	status := s.backend.GetStatus()
 	s.metrics.WriteRequests(output)
 	metrics.WriteStatus(output, &status)
-	metrics.WriteLayout(output, s.layout)
+	metrics.WriteLayout(output, s.getLayout())
 	metrics.WriteReadiness(output, s.backend.ProbeReadiness().Check() == nil)
 	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)

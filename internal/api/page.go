@@ -41,7 +41,7 @@ func (s *Server) readStock(skus []string) map[string]statuspage.Stock {
 	r := &gateway.Submission{Timeout: gateway.DefaultTimeout, OnDone: func() { close(done) }}
 	for _, sku := range skus {
 		request := schema.Request{Operation: schema.GetAvailability, Owner: []byte(sku)}
-		r.Calls = append(r.Calls, gateway.Call{Group: s.layout.FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)})
+		r.Calls = append(r.Calls, gateway.Call{Group: s.getLayout().FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)})
 	}
 	s.backend.Submit(0, r)
 	<-done

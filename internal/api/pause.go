@@ -18,7 +18,7 @@ func (e *exchange) runPause() {
 		e.failInvalid("all_groups needs the action StartPause")
 		return
 	}
-	startedAt, groups := time.Now(), slices.Concat(e.server.layout.ListGroups(layout.Order), e.server.layout.ListGroups(layout.Inventory))
+	startedAt, groups := time.Now(), slices.Concat(e.server.getLayout().ListGroups(layout.Order), e.server.getLayout().ListGroups(layout.Inventory))
 	getPauseAction := func(*layout.Group) schema.Maintenance { return pause }
 	getBarrierAction := func(group *layout.Group) schema.Maintenance {
 		if group.Kind == layout.Order {

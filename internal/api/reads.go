@@ -81,7 +81,7 @@ func (e *exchange) startPage(list cursor.List, appendItem render.AppendFunc) (pa
 	}
 	if w.cursor, err = w.list.Parse([]byte(e.query.Get("cursor"))); err != nil {
 		code := schema.InvalidRequest
-		if errors.Is(err, cursor.ErrOtherCluster) { // This cluster may be a restored backup of that one.
+		if errors.Is(err, cursor.ErrOtherCluster) || errors.Is(err, cursor.ErrOtherGroups) { // This cluster may be a restored backup of that one.
 			code = schema.CursorInvalidated
 		}
 		w.failPage(code)
@@ -139,9 +139,9 @@ func (w *pageWriter) finishPage(hasMore bool) {
 // or only the one that the parameter group names.
 func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) handler {
 	return handler{start: func(e *exchange) {
-		groups := e.server.layout.ListGroups(kind)
+		groups := e.server.getLayout().ListGroups(kind)
 		if len(e.request.Owner) > 0 {
-			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
+			groups = []*layout.Group{&e.server.getLayout().Groups[e.server.getLayout().FindGroup(kind, e.slot)]}
 		} else if name := e.query.Get("group"); e.query.Has("group") {
 			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == name })
 			if index < 0 {
@@ -154,7 +154,11 @@ func newListHandler(operation schema.Operation, kind layout.Kind, appendItem ren
 		if !e.bindTimeFilter() {
 			return
 		}
-		if w, isOK := e.startPage(cursor.List{GroupCount: len(groups), PositionCount: 1}, appendItem); isOK {
+		list := cursor.List{GroupCount: len(groups), PositionCount: 1}
+		for i := 0; i < len(groups) && len(e.request.Owner) == 0; i++ { // A customer's position is valid in any group.
+			list.StepNumber = max(list.StepNumber, groups[i].Step)
+		}
+		if w, isOK := e.startPage(list, appendItem); isOK {
 			w.walkGroups(groups)
 		}
 	}}

@@ -86,10 +86,11 @@ type Server struct {
 	// isBootstrapped caches a true result of checkBootstrapped.
 	isBootstrapped atomic.Bool
 
-	backend   Backend
-	logger    *slog.Logger
-	node      layout.NodeID
-	layout    *layout.Layout
+	backend Backend
+	logger  *slog.Logger
+	node    layout.NodeID
+	// layout is that of settings, with one pointer less on a checkout's path.
+	layout    atomic.Pointer[layout.Layout]
 	settings  atomic.Pointer[settings]
 	startedAt time.Time
 	problems  *control.ProblemSet
@@ -147,7 +148,7 @@ func Listen(options Options) (*Server, error) {
 
 func newServer(options Options) (*Server, error) {
 	s := &Server{
-		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
+		backend: options.Backend, logger: options.Logger, node: options.Node,
 		boundAddress:          options.ListenAddress,
 		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
@@ -165,8 +166,8 @@ func newServer(options Options) (*Server, error) {
 func (s *Server) serve(socket net.Listener, connectionLimit int) {
 	s.listener = &listener{Listener: socket, server: s, limit: connectionLimit}
 	limits := protocol.Limits{
-		// An event cursor grows with the number of order groups.
-		MaxHeadSize: 8<<10 + 32*len(s.layout.ListGroups(layout.Order)),
+		// An event cursor grows with the number of order groups, of which a resize can add one for every five nodes.
+		MaxHeadSize: 8<<10 + 32*max(len(s.getLayout().ListGroups(layout.Order)), len(s.settings.Load().config.Nodes)/layout.ReplicaCount),
 		ReadTimeout: s.timeouts.read, TransferTimeout: s.timeouts.transfer,
 	}
 	for _, loop := range s.loops {
@@ -227,7 +228,11 @@ func (s *Server) storeSettings(loaded *settings) {
 		ListGenerations: s.listGenerations,
 	})
 	s.settings.Store(loaded)
+	s.layout.Store(loaded.config.Layout)
 }
+
+// getLayout returns the node's latest layout. A later one has at least the same groups.
+func (s *Server) getLayout() *layout.Layout { return s.layout.Load() }
 
 // Shutdown stops accepting connections and requests, and waits for the requests in flight, or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {

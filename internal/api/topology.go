@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/config"
@@ -51,7 +52,7 @@ func (e *exchange) handleChangeTopology() {
 
 func decodeTopologyChange(body []byte) (metadata.Change, error) {
 	var request control.TopologyChange
-	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true), jsonv1.FormatByteArrayAsArray(true)); err != nil {
 		return nil, err
 	}
 	change, err := selectTopologyChange(&request)
@@ -73,6 +74,12 @@ func selectTopologyChange(request *control.TopologyChange) (metadata.Change, err
 	if len(request.RemovedMachines) > 0 {
 		changes = append(changes, metadata.RemoveMachines(request.RemovedMachines))
 	}
+	if len(request.Groups) > 0 {
+		if !control.IsResizeEnabled {
+			return nil, control.ErrResizeDisabled
+		}
+		changes = append(changes, metadata.StartResize(request.Groups))
+	}
 	if request.FinalizeUpgrade {
 		changes = append(changes, metadata.FinalizeUpgrade)
 	}
@@ -81,7 +88,7 @@ func selectTopologyChange(request *control.TopologyChange) (metadata.Change, err
 		changes = append(changes, changeSettings)
 	}
 	if len(changes) > 1 {
-		return nil, errors.New("the body must have at most one of settings, machines, removed_machines and finalize_upgrade")
+		return nil, errors.New("the body must have at most one of settings, machines, removed_machines, groups and finalize_upgrade")
 	}
 	return changes[0], errors.Join(config.ValidateMachines(request.Machines), changeSettings(new(layout.Topology), nil))
 }

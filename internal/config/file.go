@@ -149,7 +149,7 @@ func (c *Config) writeClusterFile(directory string) error {
 		APITLS:              new(!c.isAPITLSDisabled),
 		Nodes:               c.Nodes,
 	}
-	for _, group := range c.Layout.Groups {
+	for _, group := range c.getFileLayout().Groups {
 		table := groupTable{Name: group.Name, Kind: group.Kind.String(), FirstSlot: int(group.FirstSlot), EndSlot: int(group.EndSlot)}
 		for _, member := range group.Members {
 			table.Members = append(table.Members, c.Nodes[member].Name)

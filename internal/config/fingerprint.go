@@ -14,13 +14,13 @@ const ClusterIDSetting = "cluster_id"
 
 // ComputeFingerprint covers every setting of the cluster file that decides where data is stored or how it is encoded.
 func (c *Config) ComputeFingerprint() layout.Fingerprint {
-	return c.computeFingerprint(c.Layout.Groups)
+	return c.computeFingerprint(c.getFileLayout().Groups)
 }
 
 // ComputeDiskFingerprint omits the groups that node does not host, for which its data is no evidence.
 func (c *Config) ComputeDiskFingerprint(node Node) layout.Fingerprint {
 	isRemote := func(group layout.Group) bool { return group.FindMember(node.ID) < 0 }
-	return c.computeFingerprint(slices.DeleteFunc(slices.Clone(c.Layout.Groups), isRemote))
+	return c.computeFingerprint(slices.DeleteFunc(slices.Clone(c.getFileLayout().Groups), isRemote))
 }
 
 // computeFingerprint must keep its encoding, because data directories store the result.

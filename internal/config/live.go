@@ -17,6 +17,9 @@ func (c *Config) ListMachines() []Node {
 	return c.Nodes
 }
 
+// getFileLayout returns the groups of the cluster file, which no resize changes.
+func (c *Config) getFileLayout() *layout.Layout { return cmp.Or(c.file, c).Layout }
+
 // ListActiveNodes omits the retired machines.
 func (c *Config) ListActiveNodes() []Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.IsRetired })
@@ -48,6 +51,9 @@ func (c *Config) DescribeOperations() (lines []string) {
 	for _, operation := range c.GetTopology().Operations {
 		lines = append(lines, fmt.Sprintf("%s: %s joins its replica set", operation.Kind, c.Nodes[operation.Member].Name))
 	}
+	if steps, _ := c.Layout.ListRemainingSteps(); len(steps) > 0 {
+		lines = append(lines, fmt.Sprintf("resize: the next of %d remaining steps replaces %s", len(steps), steps[0].Sources[0].Name))
+	}
 	return lines
 }
 
@@ -78,6 +84,7 @@ func (c *Config) ApplyTopology(topology *layout.Topology) (*Config, error) {
 		return nil, fmt.Errorf("%s contradicts the cluster's topology: %w", FileName, err)
 	}
 	view.placeMachines()
+	view.Layout = t.GetLayout(c.Layout)
 	return &view, nil
 }
 

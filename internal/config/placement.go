@@ -47,6 +47,10 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	return placeGroupsOnSets(nodes, orderSets, paymentSets, counts)
+}
+
+func placeGroupsOnSets(nodes []Node, orderSets, paymentSets []replicaSet, counts GroupCounts) ([]layout.Group, error) {
 	defaults := getDefaultGroupCounts(len(orderSets), len(paymentSets), counts.InventoryGroups)
 	orderCount, inventoryCount := cmp.Or(counts.OrderGroups, defaults.OrderGroups), cmp.Or(counts.InventoryGroups, defaults.InventoryGroups)
 	coordinatorSets := selectCoordinatorSets(orderSets, orderCount, inventoryCount)

@@ -47,7 +47,11 @@ func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), DiskID: n.diskID, Groups: []control.GroupStatus{}}
 	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
 	for _, replica := range n.engine.ListReplicas() {
-		status.AddGroup(replica.GetStatus(time.Now()))
+		group := replica.GetStatus(time.Now())
+		if s := n.stores[replica.Group.ID]; s != nil {
+			group.StoreBytes = s.byteCount.Load()
+		}
+		status.AddGroup(group)
 	}
 	for _, err := range []*error{n.storeError.Load(), n.log.lastError.Load()} {
 		if err != nil && *err != nil {

@@ -65,7 +65,9 @@ func (n *node) CreateGroups(request control.Bootstrap) error {
 		firstCommand = (&schema.Maintenance{Action: schema.ReserveRestore, Items: []byte(request.PredecessorID)}).Append([]byte{command.Maintenance})
 	}
 	for _, replica := range n.engine.Replicas {
-		n.router.post(message.ReplicationPort, replication.CreateGroup{Group: replica.Group.ID, FirstCommand: firstCommand})
+		if replica.Group.Step == 0 { // The targets of a resize create themselves.
+			n.router.post(message.ReplicationPort, replication.CreateGroup{Group: replica.Group.ID, FirstCommand: firstCommand})
+		}
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if err := n.mergeStoredGenerations(); err != nil || len(groups) == 0 { // A spare has no log.
 		return err
 	}
-	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader}
+	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader, DeletedGroups: n.layout.ListDeletedGroups()}
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range n.layout.ListReplicas(n.self.ID) {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]

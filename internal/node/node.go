@@ -85,7 +85,7 @@ type node struct {
 }
 
 // Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
-// It returns an error when it learns that another machine runs this node. A spare that is bound restarts its process.
+// It returns an error when it learns that another machine runs this node. A node whose groups change restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}, apiReloads: make(reloadRequests), peerReloads: make(reloadRequests)}
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
@@ -129,6 +129,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.router.start()
 	n.goroutines.Go(func() { n.verifyLog(actorContext) })
 	n.startStoreMonitors(actorContext)
+	n.goroutines.Go(n.removeDeletedStores)
+	n.goroutines.Go(func() { n.measureStores(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
 		if err := limitMemory(actorContext); err != nil {
@@ -156,16 +158,16 @@ func Run(ctx context.Context, options Options) (err error) {
 	case <-stopped.Done():
 	case <-ctx.Done():
 	}
-	if err = context.Cause(stopped); err != nil && !errors.Is(err, errBound) {
+	if err = context.Cause(stopped); err != nil && !errors.Is(err, errRestart) {
 		err = n.markRetirement(err, n.router.transport.ListGenerations().Get(n.self.ID))
 		n.Logger.Error("this node cannot continue, and its peers refuse it", "error", err)
 	}
 	n.drain(server)
-	if !errors.Is(err, errBound) {
+	if !errors.Is(err, errRestart) {
 		return err
 	}
 	if ctx.Err() == nil {
-		n.Logger.Info("restarting as a member, to replace a dead machine")
+		n.Logger.Info("restarting with the groups that the topology has for this node")
 		n.replaceProcess()
 	}
 	return nil

@@ -45,14 +45,9 @@ func (n *node) listPeers(clusterConfig *config.Config) []transport.Peer {
 	for i, peer := range clusterConfig.ListMachines() {
 		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, AddressGeneration: peer.Generation, Generation: n.generations.Get(peer.ID)}
 	}
-	for _, group := range n.layout.Groups {
-		for _, member := range group.Members {
-			for _, other := range group.Members {
-				if other != member && !slices.Contains(peers[member].Neighbors, other) {
-					peers[member].Neighbors = append(peers[member].Neighbors, other)
-				}
-			}
-		}
+	isBound := func(node layout.NodeID) bool { return clusterConfig.Nodes[node].Machine != layout.MachineID(node) }
+	for node, neighbors := range listNeighbors(clusterConfig.Layout, isBound) {
+		peers[node].Neighbors = neighbors
 	}
 	return peers
 }

@@ -37,7 +37,8 @@ func (n *node) ProbeReadiness() control.Readiness {
 	if time.Since(cache.checkedAt) < min(max(readinessLifetime, time.Duration(len(cache.readiness))*readinessLifetimePerGroup), maxReadinessLifetime) {
 		return cache.readiness
 	}
-	calls := buildProbeCalls(n.layout)
+	current := n.getConfig().Layout
+	calls := buildProbeCalls(current)
 	sender, previousCounts := n.engine.Gateways[0], cache.responseCounts
 	cache.responseCounts = nil
 	for _, call := range calls {
@@ -48,7 +49,7 @@ func (n *node) ProbeReadiness() control.Readiness {
 	<-done
 	cache.checkedAt, cache.readiness = time.Now(), nil
 	for i, call := range calls {
-		probe := decodeProbe(n.layout, call.Group, call.Response)
+		probe := decodeProbe(current, call.Group, call.Response)
 		probe.Leader = n.getConfig().Nodes[sender.GetLeader(call.Group)].Name
 		probe.IsLeaderSilent = !probe.IsAnswered && i < len(previousCounts) && sender.CountLeaderResponses(call.Group) == previousCounts[i]
 		cache.readiness = append(cache.readiness, probe)

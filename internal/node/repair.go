@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,6 +39,7 @@ type hostedStore struct {
 	transferSlot    transferSlot
 	failedTransfers chan failedTransfer
 	sourceBackoff   sourceBackoff
+	byteCount       atomic.Uint64
 }
 
 // failedTransfer has the event that a complete transfer would have caused, without its snapshot.

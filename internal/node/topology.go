@@ -33,8 +33,6 @@ const (
 var (
 	// ErrRetired means that no later start can succeed, unlike after replace-node, which may only have given it a new key.
 	ErrRetired = errors.New("a spare has replaced this machine, or remove-nodes has removed it")
-	// errBound ends the process of a spare, which then starts as a member.
-	errBound = errors.New("this spare replaces a member")
 )
 
 // liveTopology joins the cluster file, which SIGHUP reloads, and the topology, which the Agent delivers.
@@ -47,6 +45,8 @@ type liveTopology struct {
 	// adopted is the Agent's latest topology, and hasAdopted signals a new one.
 	adopted    atomic.Pointer[layout.Topology]
 	hasAdopted chan struct{}
+	// mayRestart signals this node's turn to start with other groups.
+	mayRestart chan struct{}
 	gate       version.Gate
 }
 
@@ -88,7 +88,7 @@ func (n *node) loadConfig() error {
 	if n.self.Generation > configured.Generation {
 		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", configured.Generation, n.Name, n.self.Generation, path)
 	}
-	n.topology.applied, n.topology.hasAdopted = stored, make(chan struct{}, 1)
+	n.topology.applied, n.topology.hasAdopted, n.topology.mayRestart = stored, make(chan struct{}, 1), make(chan struct{}, 1)
 	return nil
 }
 
@@ -138,6 +138,7 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 			default:
 			}
 		},
+		Restart: n.requestRestart,
 		HasDiskProblem: func() bool {
 			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
 				return len(n.stores) == 0 && !p.IsRepaired && (p.Kind == unappliedTopologyProblem || p.Kind == unsavedGenerationProblem) ||
@@ -150,10 +151,16 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 // followTopology applies each adopted topology until ctx ends. It calls stop if this process cannot continue under one.
 func (n *node) followTopology(ctx context.Context, server *api.Server, stop context.CancelCauseFunc) {
 	var retry <-chan time.Time
+	var stored *layout.Topology
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-n.topology.mayRestart:
+			if stored == n.topology.adopted.Load() && n.hasOtherGroups(stored) {
+				stop(errRestart)
+			}
+			continue
 		case <-n.topology.hasAdopted:
 		case <-retry:
 		}
@@ -163,7 +170,7 @@ func (n *node) followTopology(ctx context.Context, server *api.Server, stop cont
 			n.problems.Set(control.Problem{Kind: unappliedTopologyProblem, Detail: fmt.Sprintf("epoch %d: %v; the node retries until the cause is corrected", topology.Epoch, err)})
 			continue
 		}
-		retry = nil
+		retry, stored = nil, topology
 		n.problems.Clear(unappliedTopologyProblem, "")
 		n.Logger.Info("topology applied", "epoch", topology.Epoch, "cluster_version", topology.ClusterVersion)
 	}
@@ -197,7 +204,7 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 	n.router.transport.ActivateVersion(topology.ClusterVersion)
 	n.topology.gate.Activate(topology.ClusterVersion)
 	if isRebound {
-		stop(errBound)
+		stop(errRestart)
 	}
 	return nil
 }

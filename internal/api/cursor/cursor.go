@@ -22,6 +22,9 @@ const version, feedVersion = 2, 3
 // ErrInvalid reports a cursor that is damaged, or that another list issued.
 var ErrInvalid = errors.New("was not issued by this list")
 
+// ErrOtherGroups reports a cursor of a whole database that precedes a resize.
+var ErrOtherGroups = errors.New("was issued before a resize")
+
 // ErrOtherCluster reports a cursor of this list that another cluster issued.
 var ErrOtherCluster = errors.New("was issued by another cluster")
 
@@ -37,6 +40,8 @@ type List struct {
 	Name          []byte
 	GroupCount    int
 	PositionCount int
+	// StepNumber is the highest layout.Group.Step among the groups whose positions a resize invalidates. Unless it is 0, it ends the cursor.
+	StepNumber uint32
 	// Segments is nil, or those at the start of the feed's partition. They are also those of a cursor before version 3.
 	Segments []Segment
 }
@@ -77,6 +82,9 @@ func (l *List) Append(buffer []byte, c Cursor) []byte {
 		}
 		payload = codec.AppendBytes(payload, position)
 	}
+	if l.StepNumber > 0 {
+		payload = codec.AppendUint(payload, uint64(l.StepNumber))
+	}
 	return encoding.AppendEncode(buffer, binary.BigEndian.AppendUint32(payload, l.computeChecksum(payload)))
 }
 
@@ -116,6 +124,13 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 		for i := range c.Positions {
 			c.Positions[i] = reader.ReadBytes()
 		}
+	}
+	var stepNumber uint64
+	if reader.HasMore() && l.Segments == nil {
+		stepNumber = reader.ReadUint()
+	}
+	if reader.Err() == nil && !reader.HasMore() && stepNumber != uint64(l.StepNumber) {
+		return Cursor{}, ErrOtherGroups
 	}
 	if reader.Err() != nil || reader.HasMore() || groupIndex >= uint64(groupCount) {
 		return Cursor{}, ErrInvalid

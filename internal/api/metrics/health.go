@@ -30,7 +30,7 @@ func writeDiskSpace(output *bytes.Buffer, disk *control.DiskSpace) {
 
 // WriteLayout writes the configured group counts, by which an alert notices a group whose replicas are all down.
 func WriteLayout(output *bytes.Buffer, l *layout.Layout) {
-	f := StartFamily(output, "checkoutdb_cluster_groups", "gauge", "Groups in cluster.toml.")
+	f := StartFamily(output, "checkoutdb_cluster_groups", "gauge", "Active groups.")
 	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
 		f.WriteSample(len(l.ListGroups(kind)), FormatLabel("kind", kind.String()))
 	}

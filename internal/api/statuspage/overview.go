@@ -101,8 +101,8 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 	}
 	overview.Latency = append(overview.Latency, LatencyBucket{})
 	groupsByLeader := map[string]nameSet{}
-	for i := range config.Layout.Groups {
-		group := summarizeGroup(&config.Layout.Groups[i], nodes)
+	for _, active := range config.Layout.ListActiveGroups() {
+		group := summarizeGroup(active, nodes)
 		overview.Groups = append(overview.Groups, group)
 		if groupsByLeader[group.Leader] == nil {
 			groupsByLeader[group.Leader] = nameSet{}

@@ -88,6 +88,12 @@ type CheckoutCounter interface {
 	CountExpiries() (count, lateCount uint64)
 }
 
+// Importer is a StateMachine that can be the target of a resize.
+type Importer interface {
+	// CountImportedItems returns control.GroupStatus.ImportedCount.
+	CountImportedItems() uint64
+}
+
 func (r *Replica) publishStatus() {
 	r.appliedIndex.Store(r.applied.Index)
 	count, since := r.machine.CountInDoubt()
@@ -99,6 +105,9 @@ func (r *Replica) publishStatus() {
 	if counter, isCounter := r.machine.(CheckoutCounter); isCounter {
 		r.status.CommittedCheckouts = counter.CountCheckouts()
 		r.status.ExpiredHolds, r.status.LateExpiries = counter.CountExpiries()
+	}
+	if r.status.IsStandby, r.status.ImportedCount = r.IsStandby(), 0; r.status.IsStandby {
+		r.status.ImportedCount = r.machine.(Importer).CountImportedItems()
 	}
 	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
 }

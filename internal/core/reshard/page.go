@@ -139,5 +139,5 @@ func (b *PageBuilder) addRow(table state.Table, key, value []byte, encodeItem It
 func (b *PageBuilder) Finish(cursor []byte, isComplete bool) schema.Response {
 	b.finishRun()
 	b.isComplete = isComplete
-	return schema.Response{Body: b.content.append(codec.AppendBytes(make([]byte, 0, len(cursor)+len(b.runs)+16), cursor))}
+	return schema.Response{Body: b.append(codec.AppendBytes(make([]byte, 0, len(cursor)+len(b.runs)+16), cursor))}
 }

@@ -106,7 +106,7 @@ func (r *Resharder) AppendState(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, r.encodedLayout), r.committedLayout), uint64(len(r.imports)))
 	for i := range r.imports {
 		imported := &r.imports[i]
-		buffer = codec.AppendUint(imported.inheritance.append(imported.position.append(codec.AppendUint(buffer, uint64(imported.source)))), imported.itemCount)
+		buffer = codec.AppendUint(imported.inheritance.append(imported.append(codec.AppendUint(buffer, uint64(imported.source)))), imported.itemCount)
 	}
 	return buffer
 }

@@ -59,6 +59,11 @@ type GroupStatus struct {
 	// those of them that ended more than 1 s after their expires_at.
 	ExpiredHolds uint64 `json:"expired_holds,omitzero"`
 	LateExpiries uint64 `json:"late_expiries,omitzero"`
+	// StoreBytes is the size of the replica's state files.
+	StoreBytes uint64 `json:"store_bytes,omitzero"`
+	// IsStandby means that the group has yet to serve, or is retired. ImportedCount is the number of items that the former has copied.
+	IsStandby     bool   `json:"standby,omitzero"`
+	ImportedCount uint64 `json:"imported_items,omitzero"`
 	// IsEmpty means that the replica has neither stored the creation of its group nor joined it.
 	IsEmpty bool `json:"empty,omitzero"`
 	// IsDamaged means that the replica's disk is empty, old or corrupt, and that it has not caught up since.

@@ -1,6 +1,10 @@
 package control
 
-import "heathmoor.example/checkoutdb/internal/model/layout"
+import (
+	"errors"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
 
 // TopologyChange is the body of POST /v1/topology/changes. It has at most one change; with none, the request only reads.
 type TopologyChange struct {
@@ -12,8 +16,13 @@ type TopologyChange struct {
 	Machines []layout.Machine `json:"machines,omitempty"`
 	// RemovedMachines has the names of spares and gateways to retire.
 	RemovedMachines []string `json:"removed_machines,omitempty"`
-	FinalizeUpgrade bool     `json:"finalize_upgrade,omitzero"`
+	// Groups starts a resize. It has the kind, slots, members and leader ranks of each group that will be active.
+	Groups          []layout.Group `json:"groups,omitempty"`
+	FinalizeUpgrade bool           `json:"finalize_upgrade,omitzero"`
 }
 
 // RetiredExitCode is the exit status of a node whose machine was replaced or removed. Another start cannot succeed.
 const RetiredExitCode = 3
+
+// ErrResizeDisabled is the result of a resize unless IsResizeEnabled.
+var ErrResizeDisabled = errors.New("this release cannot resize a cluster; restore a backup into a new cluster of the required size")

@@ -193,3 +193,18 @@ func (l *Layout) ListDeletedGroups() (ids []GroupID) {
 	}
 	return ids
 }
+
+// ListRemainingSteps returns the steps that are planned or running, and the layout after them, whose cutovers are made up.
+func (l *Layout) ListRemainingSteps() (steps []Step, final *Layout) {
+	groups := slices.Clone(l.Groups)
+	for i := range groups {
+		groups[i].State = max(groups[i].State, ImportingGroup)
+	}
+	for final = l.ReplaceGroups(groups); ; final = final.FinishStep(Cutover{ID: 1}) {
+		step := final.FindStep(final.StepCount + 1)
+		if step.Targets == nil {
+			return steps, final
+		}
+		steps = append(steps, step)
+	}
+}

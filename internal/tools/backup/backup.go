@@ -170,6 +170,10 @@ func (b *backupRun) recordPositions(ctx context.Context) error {
 	b.manifest.Epoch = b.epoch
 	for id, groupState := range final {
 		initial := &b.initialStates[id]
+		if b.layout.Groups[id].State != layout.ActiveGroup {
+			b.manifest.Groups = append(b.manifest.Groups, backupfile.GroupPosition{})
+			continue
+		}
 		if groupState.BackupID != initial.BackupID { // It inserts items before those that were already copied.
 			return errors.New("a restore has started during the backup; run backup again when it has finished")
 		}

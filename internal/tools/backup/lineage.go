@@ -63,10 +63,11 @@ func (c *Cluster) hasWritesOf(ctx context.Context, m *backupfile.Manifest) (bool
 	if err != nil {
 		return false, err
 	}
-	for id, position := range m.Groups {
-		hasPosition := states[id].HasPoint && len(position.HistoryPoint) > 0
-		if group := &c.layout.Groups[id]; m.Version == 2 && group.Kind == layout.Order {
-			hasPosition, err = c.hasRecord(ctx, group, states[id].Barrier.Boundary, position.LastRecord)
+	for _, group := range c.layout.ListActiveGroups() {
+		position := m.Groups[group.ID]
+		hasPosition := states[group.ID].HasPoint && len(position.HistoryPoint) > 0
+		if m.Version == 2 && group.Kind == layout.Order {
+			hasPosition, err = c.hasRecord(ctx, group, states[group.ID].Barrier.Boundary, position.LastRecord)
 		}
 		if err != nil || !hasPosition {
 			return false, err

@@ -40,6 +40,9 @@ type restoreRun struct {
 
 // Restore loads a point into a new or empty cluster, or continues to. The cluster serves nothing until all of it is loaded.
 func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress *Progress) (*Summary, error) {
+	if slices.ContainsFunc(c.layout.Groups, func(group layout.Group) bool { return group.Step > 0 }) {
+		return nil, errors.New("this cluster was resized; restore into a new cluster, which can have any size")
+	}
 	d, err := backupfile.Open(options.Path)
 	if err != nil {
 		return nil, err

@@ -27,12 +27,13 @@ func (r *restoreRun) checkPredecessor(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the old cluster: %w", err)
 	}
-	for id, state := range states {
-		if err := r.checkRetirable(&old.layout.Groups[id], state); err != nil {
+	for _, group := range old.layout.ListActiveGroups() {
+		state := states[group.ID]
+		if err := r.checkRetirable(group, state); err != nil {
 			return err
 		}
 		if !state.HasPoint {
-			return fmt.Errorf("group %s of the old cluster was rolled back since point %s", old.layout.Groups[id].Name, m.ID)
+			return fmt.Errorf("group %s of the old cluster was rolled back since point %s", group.Name, m.ID)
 		}
 	}
 	return nil

@@ -44,8 +44,10 @@ func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode s
 	if states, err = c.getStates(ctx); err != nil {
 		return err
 	}
-	if id := slices.IndexFunc(states, func(state schema.GroupState) bool { return state.Mode != mode }); id >= 0 {
-		return newModeConflictError(&c.layout.Groups[id])
+	for _, group := range c.layout.ListActiveGroups() {
+		if states[group.ID].Mode != mode {
+			return newModeConflictError(group)
+		}
 	}
 	return nil
 }

@@ -94,8 +94,7 @@ type Chunk struct {
 
 // ListPartKeys returns the parts of a point of a cluster with the layout l.
 func ListPartKeys(l *layout.Layout) (keys []PartKey) {
-	for i := range l.Groups {
-		group := &l.Groups[i]
+	for _, group := range l.ListActiveGroups() {
 		for _, table := range state.ListExportedTables(group.Kind) {
 			for _, coordinator := range table.ListCoordinators(l, group) {
 				keys = append(keys, PartKey{group.ID, group.Kind, group.FirstSlot, group.EndSlot, table.GetSpec().Section, coordinator})

@@ -88,7 +88,11 @@ func (d *dumpRun) identifyNode() (node config.Node, err error) {
 }
 
 func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, error) {
-	replacements := d.readReplacements()
+	topology := d.readTopology()
+	if topology.GetLayout(d.config.Layout).StepCount > 0 || topology.IsResizing() {
+		return nil, errors.New("this release cannot dump a disk of a resized cluster; keep the disk, and restore a backup")
+	}
+	replacements := listReplacements(topology)
 	groups := d.listGroups(node, replacements)
 	var groupIDs []layout.GroupID
 	for _, group := range groups {

@@ -21,16 +21,20 @@ func listPlacements(c *config.Config) (placements []Placement) {
 	return placements
 }
 
-// readReplacements returns nil without a usable topology file. The stores then show the node's groups, and other dumps its members.
-func (d *dumpRun) readReplacements() map[string]Replacement {
+// readTopology returns an empty one without a usable file. The stores then show the node's groups, and other dumps its members.
+func (d *dumpRun) readTopology() *layout.Topology {
 	content, err := nodefile.Read(filepath.Join(d.DataDirectory, nodefile.TopologyName))
 	if err != nil {
-		return nil
+		return &layout.Topology{}
 	}
 	topology, err := layout.DecodeTopology(content)
 	if err != nil {
-		return nil
+		return &layout.Topology{}
 	}
+	return topology
+}
+
+func listReplacements(topology *layout.Topology) map[string]Replacement {
 	replacements := map[string]Replacement{}
 	for _, machine := range topology.Machines {
 		if member := topology.Machines[machine.Binding.Member].Name; machine.Binding.Number > replacements[member].BindingNumber {

@@ -138,10 +138,10 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 		nodes, nodesByID[member.ID] = append(nodes, described), described
 	}
 	var groups []group
-	for _, g := range clusterConfig.Layout.Groups {
+	for _, g := range clusterConfig.Layout.ListActiveGroups() {
 		offset := getSlotOffset(g.Kind)
 		firstSlot, lastSlot := offset+int(g.FirstSlot), offset+int(g.EndSlot)-1
-		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, g, nodesByID)})
+		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, *g, nodesByID)})
 	}
 	parsed := template.Must(template.New("haproxy.cfg").Option("missingkey=error").Funcs(template.FuncMap{"quote": quoteArgument}).Parse(templateText))
 	maxRequestCount := max(options.MaxConnectionCount, minRequestLimit)

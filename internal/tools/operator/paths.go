@@ -101,7 +101,7 @@ func (c *Client) listFailedReads(ctx context.Context, node config.Node, hasPasse
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	paths := map[layout.Kind]string{layout.Inventory: "/v1/skus", layout.Payment: "/v1/accounts"}
-	groups := c.Config.Layout.Groups
+	groups := c.Config.Layout.ListActiveGroups()
 	errs := make([]error, len(groups))
 	var readers sync.WaitGroup
 	for i, group := range groups {

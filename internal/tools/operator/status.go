@@ -58,8 +58,8 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		}
 		return nil
 	})
-	for _, group := range c.Config.Layout.Groups {
-		groupReport := report.summarizeGroup(&group, statuses)
+	for _, group := range c.Config.Layout.ListActiveGroups() {
+		groupReport := report.summarizeGroup(group, statuses)
 		for _, member := range group.Members {
 			if report.Nodes[member].Name == groupReport.Leader {
 				report.Nodes[member].LeaderCount++

@@ -78,10 +78,7 @@ Nothing was measured beyond 20 nodes.
 ## What the next steps need
 
 - **The first gated change.** See [Rolling upgrades](rolling-upgrades.md).
-- **Resharding.** `Topology.Groups` and its ranks are recorded, but nodes still take their `Layout` from the cluster file, and
-  peers compare its fingerprint. `Merge` takes groups and operations from the higher epoch, which is wrong for a finished
-  cutover: group states must become monotonic in it, or come from the sources' logs. New groups need IDs below
-  `MetadataGroupID`; `replication.CreateGroup` and the spare's restart exist. `transport` takes a node without neighbors for a spare.
+- **Resharding.** See [Resharding](resharding.md).
 - **Leader placement.** Reports need speed and load, and probes must announce the topology's ranks.
 - **Replacement.** A new metadata leader restarts the timer, because it cannot know when a zone returned. A spare that
   replaces the preferred leader thus delays a second replacement by another timeout. Zone maintenance with an expiry is not built:

@@ -36,6 +36,9 @@ type drain struct {
 // GetResharder is for the simulator's checks.
 func (c *Coordinator) GetResharder() *reshard.Resharder { return c.resharder }
 
+// CountImportedItems implements replication.Importer.
+func (c *Coordinator) CountImportedItems() uint64 { return c.resharder.CountImportedItems() }
+
 // startTerm does nothing on a follower, and in a group that has no peers.
 func (c *Coordinator) startTerm(now time.Time) {
 	if c.proposer != nil && c.resharder.GetPhase().HasPeers() {

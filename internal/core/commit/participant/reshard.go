@@ -24,6 +24,9 @@ type reshardMachine struct{ *Participant }
 // GetResharder is for the simulator's checks.
 func (p *Participant) GetResharder() *reshard.Resharder { return p.resharder }
 
+// CountImportedItems implements replication.Importer.
+func (p *Participant) CountImportedItems() uint64 { return p.resharder.CountImportedItems() }
+
 func (p *Participant) setLayout(next *layout.Layout) {
 	p.layout = next
 	p.payments.SetLayout(next)
