@@ -175,12 +175,12 @@ func (d *Detector) GetAllowedLatency(member int) time.Duration {
 	return d.latencyBound + d.loadAllowances[member] + latencyMargin + d.getBackoff(member)
 }
 
-// getExcessSilence returns by how much a member's probe is later than the network and the iterations of both nodes
+// getExcessSilence returns by how much a leader's probe is later than the network and the iterations of both nodes
 // explain. Probes wait for no disk and no queue of requests, so a busy member is excused for far less silence than latency.
 func (d *Detector) getExcessSilence(member int) time.Duration {
 	l, overdueTime := &d.links[member], d.getOverdueTime(member)
 	allowance := max(l.last.loadAllowance, d.monitor.load.allowance)
-	if overdueTime == 0 || allowance > maxBoundedAllowance || d.loadAllowances[member] > maxAllowance/2 { // The last means a recent overload.
+	if overdueTime == 0 || !l.last.isLeading || allowance > maxBoundedAllowance || d.loadAllowances[member] > maxAllowance/2 { // The last means a recent overload.
 		return -suspicionEvidence
 	}
 	return overdueTime - latencyFactor*l.roundTrip - l.loss.getLatency() - allowance/2 - latencyMargin - d.getBackoff(member)

@@ -225,3 +225,17 @@ func TestContendedCoresDelaySuspicionWithinBound(t *testing.T) {
 		t.Errorf("a silent member is degraded after %d ticks beside idle cores and %d on contended ones, expected at most 10, and 20 to 40", idleCount, contendedCount)
 	}
 }
+
+// The member would otherwise lose its first election's result, and stay demoted.
+func TestSilenceBeforeFirstProbeIsNoEvidence(t *testing.T) {
+	c := &testCluster{now: time.Unix(1, 0)}
+	for member := range c.nodes {
+		c.startNode(member, uint64(member+1))
+	}
+	c.nodes[1].isPaused = true
+	c.runFor(time.Second)
+	c.nodes[1].isPaused = false
+	if c.runFor((probeTicks + 1) * TickInterval); c.nodes[0].IsDegraded(1) {
+		t.Error("the member is degraded after its first probe")
+	}
+}

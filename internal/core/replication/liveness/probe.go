@@ -114,6 +114,9 @@ func (d *Detector) ReceiveProbe(now time.Time, member int, p Probe) {
 	if p.loadAllowance > saturationAllowance && l.last.loadAllowance <= saturationAllowance && !d.IsDegraded(member) {
 		d.addEvidence(member, -suspicionEvidence) // The news of an overload arrives after its first delays.
 	}
+	if l.heardAt.IsZero() { // The member has started later than this node, or was not yet connected.
+		d.addEvidence(member, -suspicionEvidence)
+	}
 	l.last, l.heardTick, l.heardAt, l.isUp = p, d.monitor.tickCount, now, true
 	d.updateDegradedMembers()
 }
