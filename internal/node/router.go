@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,10 +59,7 @@ func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
 	for index := range message.Port(gatewayCount) {
 		ports = append(ports, message.GatewayPort+index)
 	}
-	for _, group := range groups {
-		ports = append(ports, message.GetGroupPort(group.ID))
-	}
-	for _, port := range ports {
+	for _, port := range append(ports, listGroupPorts(groups)...) {
 		loop, err := r.scheduler.AddLoop()
 		if err != nil {
 			return err
@@ -71,6 +70,15 @@ func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
 		}
 	}
 	return nil
+}
+
+// listGroupPorts puts order groups first, although a resize gives them higher IDs. A batch for an inventory group that has
+// already started its round would wait for the next one, which waits for that batch's answer until message.RoundTimeout.
+func listGroupPorts(groups []*layout.Group) (ports []message.Port) {
+	for _, group := range slices.SortedStableFunc(slices.Values(groups), func(a, b *layout.Group) int { return cmp.Compare(a.Kind, b.Kind) }) {
+		ports = append(ports, message.GetGroupPort(group.ID))
+	}
+	return ports
 }
 
 // start follows the start of every driver.

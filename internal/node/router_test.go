@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -21,5 +23,13 @@ func TestOnlyHintsOfPeersReachEveryGateway(t *testing.T) {
 	}
 	if err := r.scheduler.Stop(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestLoopsOfOrderGroupsPrecedeThoseOfEarlierInventoryGroups(t *testing.T) {
+	groups := []*layout.Group{{ID: 1, Kind: layout.Inventory}, {ID: 5, Kind: layout.Order}, {ID: 6, Kind: layout.Order}}
+	expected := []message.Port{message.GetGroupPort(5), message.GetGroupPort(6), message.GetGroupPort(1)}
+	if actual := listGroupPorts(groups); !slices.Equal(actual, expected) {
+		t.Errorf("the ports are %v, expected %v", actual, expected)
 	}
 }
