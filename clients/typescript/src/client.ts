@@ -10,9 +10,13 @@ export interface EventQuery extends CallOptions {
   waitSeconds?: number;
 }
 
-/** Percent-encodes the values of a path template. */
-function path(parts: TemplateStringsArray, ...values: string[]): string {
-  return String.raw(parts, ...values.map(encodeURIComponent));
+/** Percent-encodes the values of a path template. Without the check, undefined would name the customer "undefined". */
+function path(parts: TemplateStringsArray, ...parameters: Record<string, string>[]): string {
+  const values = parameters.flatMap((parameter) => Object.entries(parameter)).map(([name, value]) => {
+    if (typeof value !== "string" || /\p{Surrogate}/u.test(value)) throw new TypeError(`${name} is ${JSON.stringify(value)}; expected a well-formed string`);
+    return encodeURIComponent(value);
+  });
+  return String.raw(parts, ...values);
 }
 
 function formatQuery(parameters: Record<string, string | number | undefined>): string {
@@ -32,41 +36,41 @@ export class Client {
   }
 
   /** Build key from the cart's ID and an attempt number that increases only after a decline. */
-  checkOut(customerId: string, key: string, checkout: Checkout, options?: CallOptions): Promise<Outcome<Order>> {
-    return this.#writeWithKey(path`/v1/customers/${customerId}/checkouts`, key, checkout, options);
+  async checkOut(customerId: string, key: string, checkout: Checkout, options?: CallOptions): Promise<Outcome<Order>> {
+    return this.#writeWithKey(path`/v1/customers/${{ customerId }}/checkouts`, key, checkout, options);
   }
 
-  createHold(customerId: string, key: string, hold: HoldRequest, options?: CallOptions): Promise<Outcome<Hold>> {
-    return this.#writeWithKey(path`/v1/customers/${customerId}/holds`, key, hold, options);
+  async createHold(customerId: string, key: string, hold: HoldRequest, options?: CallOptions): Promise<Outcome<Hold>> {
+    return this.#writeWithKey(path`/v1/customers/${{ customerId }}/holds`, key, hold, options);
   }
 
   /** Needs the admin token. */
-  refundOrder(orderId: string, key: string, refund: RefundRequest, options?: CallOptions): Promise<Outcome<Refund>> {
-    return this.#writeWithKey(path`/v1/orders/${orderId}/refunds`, key, refund, options);
+  async refundOrder(orderId: string, key: string, refund: RefundRequest, options?: CallOptions): Promise<Outcome<Refund>> {
+    return this.#writeWithKey(path`/v1/orders/${{ orderId }}/refunds`, key, refund, options);
   }
 
   /** Declines the key of a checkout or a hold, unless it has an outcome, and returns the final one. */
-  cancelKey(customerId: string, key: string, options?: CallOptions): Promise<KeyStatus> {
-    return this.#fetchBody({ ...options, method: "POST", path: path`/v1/customers/${customerId}/checkouts/${key}/cancel`, isWrite: true });
+  async cancelKey(customerId: string, key: string, options?: CallOptions): Promise<KeyStatus> {
+    return this.#fetchBody({ ...options, method: "POST", path: path`/v1/customers/${{ customerId }}/checkouts/${{ key }}/cancel`, isWrite: true });
   }
 
-  releaseHold(holdId: string, options?: CallOptions): Promise<Hold> {
-    return this.#fetchBody({ ...options, method: "POST", path: path`/v1/holds/${holdId}/release`, isWrite: true });
+  async releaseHold(holdId: string, options?: CallOptions): Promise<Hold> {
+    return this.#fetchBody({ ...options, method: "POST", path: path`/v1/holds/${{ holdId }}/release`, isWrite: true });
   }
 
-  getHold(holdId: string, options?: CallOptions): Promise<Hold> {
-    return this.#fetchBody({ ...options, method: "GET", path: path`/v1/holds/${holdId}` });
+  async getHold(holdId: string, options?: CallOptions): Promise<Hold> {
+    return this.#fetchBody({ ...options, method: "GET", path: path`/v1/holds/${{ holdId }}` });
   }
 
-  getOrder(orderId: string, options?: CallOptions): Promise<Order> {
-    return this.#fetchBody({ ...options, method: "GET", path: path`/v1/orders/${orderId}` });
+  async getOrder(orderId: string, options?: CallOptions): Promise<Order> {
+    return this.#fetchBody({ ...options, method: "GET", path: path`/v1/orders/${{ orderId }}` });
   }
 
   /** Yields the customer's orders, oldest first. */
   async *listOrders(customerId: string, options?: CallOptions): AsyncGenerator<Order> {
     let cursor: string | undefined;
     do {
-      const page = await this.#fetchBody<Page<Order>>({ ...options, method: "GET", path: path`/v1/customers/${customerId}/orders` + formatQuery({ cursor }) });
+      const page = await this.#fetchBody<Page<Order>>({ ...options, method: "GET", path: path`/v1/customers/${{ customerId }}/orders` + formatQuery({ cursor }) });
       yield* page.data;
       cursor = page.next_cursor ?? undefined;
     } while (cursor !== undefined);

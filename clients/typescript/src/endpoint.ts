@@ -3,6 +3,8 @@ import http2 from "node:http2";
 const pingTimeoutMs = 500;
 /** For how long a failed endpoint gets requests only if all others have failed too. */
 const avoidanceMs = 3000;
+/** Unsent bodies count, so with the default of 10 a burst of calls gets its own responses refused. */
+const maxSessionMegabytes = 1000;
 
 export interface Response {
   status: number;
@@ -10,11 +12,9 @@ export interface Response {
   body: string;
 }
 
-/** One HTTP/2 connection to a node or a proxy, which is opened again when needed. */
+/** A node or a proxy, with one connection, which is opened again when needed. */
 export class Endpoint {
-  #session: http2.ClientHttp2Session | undefined;
-  #streamCount = 0;
-  #isProbing = false;
+  #connection: Connection | undefined;
   #avoidedUntil = 0;
 
   constructor(
@@ -30,48 +30,77 @@ export class Endpoint {
     this.#avoidedUntil = performance.now() + avoidanceMs;
   }
 
-  /** Sends one attempt. A timeout or signal resets only its stream, which tells the node that the client has left. */
-  async send(headers: http2.OutgoingHttpHeaders, body: string | undefined, timeoutMs: number, signal?: AbortSignal): Promise<Response> {
-    const session = this.#getSession();
-    const stream = session.request(headers, { endStream: body === undefined, signal });
-    const timer = setTimeout(() => {
-      stream.destroy(new Error(`${this.url.host} has not answered within ${Math.round(timeoutMs)} ms`));
-      this.#probe(session);
-    }, timeoutMs);
-    this.#streamCount++;
-    session.ref();
-    try {
-      return await exchange(stream, body);
-    } finally {
-      clearTimeout(timer);
-      // An idle client must not keep its process alive.
-      if (--this.#streamCount === 0) this.#session?.unref();
-    }
+  getConnection(): Connection {
+    if (!this.#connection?.isOpen) this.#connection = new Connection(this);
+    return this.#connection;
   }
 
   close(): void {
-    this.#session?.close();
+    this.#connection?.close();
+  }
+}
+
+class Connection {
+  readonly #host: string;
+  readonly #session: http2.ClientHttp2Session;
+  readonly #socketController = new AbortController();
+  #streamCount = 0;
+  #isProbing = false;
+
+  constructor(endpoint: Endpoint) {
+    this.#host = endpoint.url.host;
+    // api-bundle.pem has the nodes' certificates, without their authority.
+    const options = { ca: endpoint.ca, allowPartialTrustChain: true, maxSessionMemory: maxSessionMegabytes, signal: this.#socketController.signal };
+    this.#session = http2.connect(endpoint.url, options);
+    this.#session.on("error", () => endpoint.avoid()); // Each stream gets the error too.
+    this.#session.unref(); // Only the timer of an attempt keeps the process alive.
   }
 
-  #getSession(): http2.ClientHttp2Session {
-    if (this.#session === undefined || this.#session.closed || this.#session.destroyed) {
-      this.#session = http2.connect(this.url, { ca: this.ca });
-      this.#session.on("error", () => this.avoid()); // Each stream gets the error too.
+  get isOpen(): boolean {
+    return !this.#session.closed && !this.#session.destroyed;
+  }
+
+  /** Sends one attempt. A timeout or signal resets only its stream, which tells the node that the client has left. */
+  async send(headers: http2.OutgoingHttpHeaders, body: string | undefined, timeoutMs: number, signal?: AbortSignal): Promise<Response> {
+    const stream = this.#session.request(headers, { endStream: body === undefined, signal });
+    let isTimedOut = false;
+    const timer = setTimeout(() => {
+      isTimedOut = true;
+      stream.destroy(new Error(`${this.#host} has not answered within ${Math.round(timeoutMs)} ms`));
+      this.#probe();
+    }, timeoutMs);
+    this.#streamCount++;
+    try {
+      return await exchange(stream, body);
+    } catch (error) {
+      // Node.js leaves a session open that has used up its stream IDs or its memory, and fails each later stream.
+      if (!isTimedOut && !signal?.aborted) this.close();
+      throw error;
+    } finally {
+      clearTimeout(timer);
+      // A pending connect keeps the process alive despite unref.
+      if (--this.#streamCount === 0 && this.#session.connecting) this.#destroy();
     }
-    return this.#session;
+  }
+
+  /** Lets the streams in progress end. */
+  close(): void {
+    this.#session.close();
+  }
+
+  #destroy(failure?: Error): void {
+    this.#session.destroy(failure);
+    this.#socketController.abort(); // The session would wait for its socket to connect and drain.
   }
 
   /** Tells a slow answer from a dead connection, whose other streams then fail and move at once. */
-  #probe(session: http2.ClientHttp2Session): void {
-    if (this.#isProbing || session.destroyed) return;
-    const failure = new Error(`${this.url.host} does not answer`);
-    if (session.connecting) return session.destroy(failure);
+  #probe(): void {
+    if (this.#isProbing || this.#session.destroyed) return;
+    const failure = new Error(`${this.#host} does not answer`);
+    if (this.#session.connecting) return this.#destroy(failure);
     this.#isProbing = true;
-    const timer = setTimeout(() => {
-      this.#isProbing = false;
-      session.destroy(failure);
-    }, pingTimeoutMs).unref();
-    session.ping(() => {
+    const timer = setTimeout(() => this.#destroy(failure), pingTimeoutMs).unref();
+    this.#session.ping(() => {
       this.#isProbing = false;
       clearTimeout(timer);
     });

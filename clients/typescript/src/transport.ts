@@ -1,7 +1,9 @@
+import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Endpoint } from "./endpoint.js";
 import { ApiError, OutcomeUnknownError } from "./errors.js";
+import { Pacer } from "./pacer.js";
 import type { Problem } from "./types.js";
 
 const initialBackoffMs = 25;
@@ -50,6 +52,7 @@ export function isRetryable(status: number): boolean {
 /** Spreads calls over the endpoints, and repeats each until it has a final answer. */
 export class Transport {
   readonly #endpoints: Endpoint[];
+  readonly #pacer = new Pacer();
   readonly #authorization: string;
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
@@ -61,6 +64,7 @@ export class Transport {
       throw new TypeError(`endpoints is ${JSON.stringify(options.endpoints)}; expected http or https URLs without a path`);
     }
     this.#endpoints = urls.map((url) => new Endpoint(url as URL, options.ca));
+    if (!/^\s*[!-~]+\s*$/.test(options.token ?? "")) throw new TypeError("token must be one word of printable ASCII characters");
     this.#authorization = `Bearer ${options.token.trim()}`;
     this.#attemptTimeoutMs = options.attemptTimeoutMs ?? 1000;
     this.#retryTimeoutMs = options.retryTimeoutMs ?? 30_000;
@@ -70,16 +74,21 @@ export class Transport {
   /** Returns a success, or a keyed write's decline. A write fails with OutcomeUnknownError unless it has certainly stored nothing. */
   async call(request: Request): Promise<Reply> {
     request.signal?.throwIfAborted();
+    // Each call in progress has one listener, and any number of calls may share a signal.
+    if (request.signal) setMaxListeners(0, request.signal);
     const headers = this.#createHeaders(request);
     const body = request.body === undefined ? undefined : JSON.stringify(request.body);
     const deadline = performance.now() + this.#retryTimeoutMs + (request.waitMs ?? 0);
     let timeoutMs = this.#attemptTimeoutMs;
     for (let attempt = 0; ; attempt++) {
+      await this.#pacer.waitForTurn();
       const endpoint = this.#selectEndpoint();
       const startTime = performance.now();
       let reply: Reply | undefined, failure: unknown;
       try {
-        const response = await endpoint.send(headers, body, Math.min(timeoutMs + (request.waitMs ?? 0), deadline - startTime), request.signal);
+        request.signal?.throwIfAborted();
+        const limitMs = Math.max(1, Math.min(timeoutMs + (request.waitMs ?? 0), deadline - startTime));
+        const response = await endpoint.getConnection().send(headers, body, limitMs, request.signal);
         reply = { status: response.status, isReplayed: response.headers["idempotent-replayed"] === "true", body: parseBody(response.status, response.body) };
       } catch (error) {
         failure = error;
@@ -124,7 +133,9 @@ export class Transport {
 /** Throws for a truncated body, so the call is repeated. A proxy's own error page becomes a Problem. */
 function parseBody(status: number, text: string): unknown {
   try {
-    return JSON.parse(text);
+    const body = JSON.parse(text) as Partial<Problem>;
+    if (status < 300 || (body.status === status && typeof body.code === "string")) return body;
+    throw new Error(`the response with the status ${status} is not a node's: ${text.slice(0, 200)}`);
   } catch (error) {
     if (status < 300 || declineStatuses.includes(status)) throw error;
     return { status, code: "invalid_response", detail: text.slice(0, 200) } satisfies Problem;

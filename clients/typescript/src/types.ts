@@ -22,10 +22,16 @@ export interface Order extends Checkout {
   order_id: string;
   customer_id: string;
   idempotency_key: string;
+  tax: number;
+  shipping: number;
+  discount: number;
+  metadata: Record<string, string>;
   total: number;
   created_at: string;
   status: "committed" | "refunded";
   refunded_amount?: number;
+  /** The refunded units, if there are any, while the status is committed. */
+  refunded_lines?: Refund["lines"];
   refunded_at?: string;
 }
 
@@ -51,6 +57,7 @@ export interface RefundRequest {
   restock: boolean;
 }
 
+/** The replay of a refund that an earlier release stored has restock only. Its event has every field. */
 export interface Refund extends Required<RefundRequest> {
   refund_id: string;
 }

@@ -1,5 +1,10 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createSecureServer } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 
@@ -44,6 +49,7 @@ test("a hold is released, and an order is refunded in part", async () => {
   const order = requireValue(await client.checkOut("bob", "cart", cart));
   const refund = requireValue(await client.refundOrder(order.order_id, "return", { amount: 100, lines: [{ sku: "held", quantity: 1 }], restock: true }));
   assert.deepEqual([refund.amount, (await client.getOrder(order.order_id)).refunded_amount, await getStock()], [100, 100, [2]]);
+  assert.deepEqual((await client.getOrder(order.order_id)).refunded_lines, [{ sku: "held", quantity: 1 }]);
 });
 
 test("a closing refund pays only what a partial one that a restore lost has left", async () => {
@@ -53,6 +59,23 @@ test("a closing refund pays only what a partial one that a restore lost has left
   await settleEvent(processor as unknown as Processor, event as FeedEvent);
   await settleEvent(processor as unknown as Processor, event as FeedEvent);
   assert.deepEqual(paid.slice(1), [{ key: "closing", amount: 200 }]);
+});
+
+test("a body that is too large is refused, and later calls succeed", async () => {
+  const client = cluster.createClient("storefront", { endpoints: cluster.endpoints.slice(0, 1), attemptTimeoutMs: 20_000, retryTimeoutMs: 20_000 });
+  await assert.rejects(client.getAvailability(["x".repeat(20_000_000)]), /413 request_too_large/);
+  assert.deepEqual(await client.getAvailability(["absent"]), []);
+});
+
+test("api-bundle.pem verifies a node's certificate", async (t) => {
+  const readConfigFile = (name: string) => readFileSync(join(cluster.configDirectory, name));
+  const server = createSecureServer({ cert: readConfigFile("nodes/order-1/node.pem"), key: readConfigFile("nodes/order-1/node.key") }, (_, response) => response.end('{"data": []}'));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const options = { endpoints: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`], attemptTimeoutMs: 20_000 };
+  const client = cluster.createClient("storefront", { ...options, ca: readConfigFile("api-bundle.pem"), retryTimeoutMs: 20_000 });
+  t.after(() => (client.close(), server.close()));
+  assert.deepEqual(await client.getAvailability(["absent"]), []);
+  await assert.rejects(cluster.createClient("storefront", { ...options, ca: readConfigFile("nodes/order-2/node.pem"), retryTimeoutMs: 1000 }).getAvailability(["absent"]));
 });
 
 test("each checkout commits once, and reaches one partition once, while leaders are killed and paused", async () => {

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import http2 from "node:http2";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect } from "node:net";
 import { test, type TestContext } from "node:test";
 
 import { ApiError, Client, type ClientOptions, OutcomeUnknownError } from "../src/index.js";
 
-type Answer = number | "reset" | "silence" | "truncation";
+type Answer = number | "reset" | "silence" | "truncation" | { status: number; body: string };
 const cart = { lines: [{ sku: "a", quantity: 1, unit_price: 1 }] };
 
 /** Starts a server that gives the answers in turn, and then repeats the last. */
@@ -17,6 +18,7 @@ async function startMock(t: TestContext, answers: Answer[], options?: Partial<Cl
     stream.on("error", () => {}).resume();
     if (answer === "reset") stream.close(http2.constants.NGHTTP2_INTERNAL_ERROR);
     if (answer === "reset" || answer === "silence") return;
+    if (typeof answer === "object") return void (stream.respond({ ":status": answer.status }), stream.end(answer.body));
     stream.respond({ ":status": answer === "truncation" ? 201 : answer });
     stream.end(answer === "truncation" ? '{"order_id' : answer === 502 ? "<html>" : JSON.stringify({ status: answer, code: "code", detail: "detail" }));
   });
@@ -53,6 +55,64 @@ test("an aborted write has an unknown outcome, and an aborted read has the signa
 test("invalid arguments send nothing", async (t) => {
   const { client, keys } = await startMock(t, [201]);
   for (const key of ["", "ключ", "a\nb", undefined]) await assert.rejects(client.checkOut("alice", key as string, cart), /key is/);
+  for (const name of [undefined, null, {}, "\ud800"] as string[]) {
+    await assert.rejects(client.checkOut(name, "k", cart), /customerId is/);
+    await assert.rejects(client.cancelKey("alice", name), /key is/);
+  }
   assert.deepEqual(keys, []);
+  assert.throws(() => new Client({ endpoints: ["http://127.0.0.1"], token: "first\nsecond" }), /token must/);
   for (const endpoints of [[], ["localhost:7101"], ["http://localhost/v1"]]) assert.throws(() => new Client({ endpoints, token: "token" }), /endpoints is/);
+});
+
+test("a proxy's JSON is no decline, and keeps its status", async (t) => {
+  const writer = await startMock(t, [{ status: 409, body: "{}" }, { status: 502, body: "null" }, 201]);
+  assert.equal((await writer.client.checkOut("alice", "k", cart)).status, "committed");
+  const { client } = await startMock(t, [{ status: 502, body: '{"message": "Bad Gateway"}' }], { retryTimeoutMs: 1000 });
+  // consumeEvents tells an outage from a refusal by this status.
+  await assert.rejects(client.getEvents(), /502 invalid_response.*Bad Gateway/);
+});
+
+test("a connection without stream IDs is replaced", async (t) => {
+  const connectMock = t.mock.method(http2, "connect");
+  const { client } = await startMock(t, [201], { retryTimeoutMs: 5000 });
+  await client.checkOut("alice", "k", cart);
+  (connectMock.mock.calls[0]?.result as unknown as { setNextStreamID(id: number): void }).setNextStreamID(2 ** 31 - 1);
+  for (let i = 0; i < 3; i++) await client.checkOut("alice", "k", cart);
+  assert.equal(connectMock.mock.callCount(), 2);
+});
+
+test("calls share a signal without a warning", async (t) => {
+  const emitWarning = t.mock.method(process, "emitWarning");
+  const [{ client }, { signal }] = [await startMock(t, [201]), new AbortController()];
+  await Promise.all(Array.from({ length: 50 }, () => client.checkOut("alice", "k", cart, { signal })));
+  assert.equal(emitWarning.mock.callCount(), 0);
+});
+
+test("a process exits although its connection attempt gets no answer", { timeout: 60_000 }, async (t) => {
+  const startScript = (script: string) => spawn(process.execPath, ["--input-type=module", "--eval", script], { stdio: ["ignore", "pipe", "inherit"] });
+  // A stopped listener whose backlog is full drops each SYN, as an unreachable machine does.
+  const listener = startScript(`import net from "node:net";
+    net.createServer().listen({ host: "127.0.0.1", backlog: 1, port: 0 }, function () { console.log(this.address().port); process.kill(process.pid, "SIGSTOP"); });`);
+  t.after(() => listener.kill("SIGKILL"));
+  const port = Number(String(await once(listener.stdout, "data")));
+  const sockets = Array.from({ length: 4 }, () => connect(port, "127.0.0.1").on("error", () => {}));
+  t.after(() => sockets.forEach((socket) => socket.destroy()));
+  const caller = startScript(`import { Client } from "${new URL("../src/index.js", import.meta.url).href}";
+    const createClient = () => new Client({ endpoints: ["http://127.0.0.1:${port}"], token: "token", retryTimeoutMs: 200 });
+    await Promise.allSettled([createClient().getOrder("order"), createClient().getOrder("order", { signal: AbortSignal.timeout(50) })]);`);
+  t.after(() => caller.kill());
+  assert.deepEqual(await once(caller, "exit"), [0, null]);
+});
+
+test("a burst of calls is sent over many turns of the event loop, in order", async (t) => {
+  const { client, keys } = await startMock(t, [201]);
+  const connectMock = t.mock.method(http2, "connect");
+  await client.checkOut("alice", "first", cart);
+  const requestMock = t.mock.method(connectMock.mock.calls[0]?.result as http2.ClientHttp2Session, "request");
+  const burstKeys = Array.from({ length: 1000 }, (_, index) => String(index));
+  const outcomes = Promise.all(burstKeys.map((key) => client.checkOut("alice", key, cart)));
+  await new Promise(setImmediate);
+  assert.ok(requestMock.mock.callCount() <= 200, `${requestMock.mock.callCount()} attempts started before a response could be read`);
+  await outcomes;
+  assert.deepEqual(keys.slice(1), burstKeys.map((key) => `"${key}"`));
 });
