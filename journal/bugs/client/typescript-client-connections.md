@@ -22,5 +22,6 @@ and the retries repeat that. Single runs, over three endpoints:
 | 60,000 | Not finished after 60 s | 9.9 s, 60,000 requests, 3 connections |
 
 A limit on the attempts in progress was not built: calls to one unavailable group would take every slot.
+So a burst still queues behind the stream limit of one HAProxy connection: 20,000 calls took 17 s and 39,085 requests, and all committed.
 
 Killed, paused and gracefully restarted nodes showed no fault before or after: about 20,000 checkouts each committed once, and reached one of three partitions once.
