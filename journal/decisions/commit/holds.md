@@ -45,6 +45,22 @@ at 50 ms, four groups would expire 40,000 per second while more could be created
 An expiry first went through the client's path, which read the hold a second time under its lock. That was 5.5 of the leader's 27 µs. It now tracks the holds that ended during its scan's read.
 One transaction for many holds was not built: a record belongs to one slot, and by the profile it would save at most half.
 
+### Bursts
+
+200,000 holds that expire within 1 s missed the promise of 1 s. I assumed that CPU was the limit, but the leader used 2 of 16 cores: the window was, since it doubled only after a whole second.
+Each run below had 15,000 checkouts/s beside it, on 16 cores of a host with a load of 60 to 90. The CPU is that of all nodes, with the checkouts. Steal time was not recorded.
+
+| Variant | Late expiries | All ended after | CPU per expiry | Worst p99 of a second |
+|---|---|---|---|---|
+| Before, alternating with the last row | 44,646; 48,192; 100,271 | 2.2 to 2.6 s | 57, 60, 57 µs | 75, 82, 84 ms |
+| Only pages of 1,024, releases encoded in the read, and reused transactions | 16,163; 0 (before: 7,299; 2,200) | 2.2, 1.9 s | 52, 51 (before: 59, 50) | 89, 82 |
+| Those, and a window of 1,024 to 4,096 | 0; 0 | 1.4, 1.3 s | 44, 38 | 123, 98 |
+| **Those, and a window of 384 that grows by 384 per 200 ms of delay, to 4,096** | 0; 0; 0 | 1.5 to 1.7 s | 47, 40, 47 | 84, 130, 89 |
+
+The first step gained little by itself. Pages of 128 were too long for an inline read, so each was begun twice, but the rest of the profile is flat and mostly cache misses.
+Larger windows make larger batches, which cost less. The checkouts' p99 did not improve, and this host, where it reached 60 ms without expiries, cannot show whether it got worse.
+The read of the customer's row is 45% of a follower's work, and is the next thing to remove.
+
 ## Measurements
 
 Ten nodes and the generator on 16 cores of a shared machine whose load was 25 to 44, with 2 ms between zones and under 0.6% steal time. Tails there are noisy.
@@ -54,7 +70,7 @@ Ten nodes and the generator on 16 cores of a shared machine whose load was 25 to
 | Plain checkouts at 100,000/s, before and after holds and sales, alternately | 57.5, 60.6, 59.7 µs of CPU against 64.3, 61.6, 60.4 |
 | A hold and its checkout at 50,000/s, against plain ones at 100,000/s | 133, 130, 138 µs against 57, 56, 55, so 0.42 of the rate per core. The aim was 0.5. |
 | A million active holds, and the order leader killed | All survived, with a clean audit. The largest node peaked at 715 MiB. They then expired together in about 7.5 s. |
-| 200,000 that expire within 1 s, beside 15,000 checkouts/s | All returned in under 3 s. The p99 per second was 44 to 68 ms, and 24 to 44 otherwise. |
+| 200,000 that expire within 1 s, beside 15,000 checkouts/s, before the changes for bursts | All returned in under 3 s. The p99 per second was 44 to 68 ms, and 24 to 44 otherwise. |
 
 Two requests cost twice one. The rest is the customer's row on five replicas, the read of the hold, and the witness, which also makes a hold take three commits.
 Pruning that row lazily would make an end write-only, for an estimated 12%. It was not built: a customer near 100 holds would cost every replica 100 reads per hold.

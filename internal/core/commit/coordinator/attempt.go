@@ -26,6 +26,8 @@ type attempt struct {
 	runningCheck, startedChecks checkKind
 	// refusal, unless it is schema.OK, ends the transaction after an abort, instead of a retry.
 	refusal schema.Code
+	// isReusable means that finishAttempt has ended the transaction, so only the delivery still needs it.
+	isReusable bool
 }
 
 func getAttempt(a *twophase.Attempt) *attempt { return a.Owner.(*attempt) }

@@ -101,7 +101,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	default:
 		l.scheduler.ScheduleRetry(now, &t.Transaction, &t.cart, t.cart.HasExcess())
 	}
-	if isReusable && a == &t.firstAttempt && a.IsDelivered() {
+	if a.isReusable = isReusable && a == &t.firstAttempt; a.isReusable && a.IsDelivered() {
 		l.freeTransaction(t)
 	}
 }
@@ -109,7 +109,11 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 // deliverDecision takes an applied attempt.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	if a.Code == schema.OK && a.Plan.Spec.IsInventoryOnly {
-		l.deliverWhenWitnessed(now, a.Sequence, func(now time.Time) { l.attempts.Deliver(now, &a.Attempt) })
+		l.deliverWhenWitnessed(now, a.Sequence, func(now time.Time) {
+			if l.attempts.Deliver(now, &a.Attempt); a.isReusable {
+				l.freeTransaction(a.transaction)
+			}
+		})
 	} else {
 		l.attempts.Deliver(now, &a.Attempt)
 	}

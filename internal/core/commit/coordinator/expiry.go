@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -28,10 +29,11 @@ import (
 
 const (
 	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
-	// second by which they are late, or a long round trip could keep their rate below that of new holds.
-	minExpiryWindow, maxExpiryWindow = 384, 2048
-	expiryPageSize                   = 128
-	maxExpiryScanCount               = 20_000
+	// fifth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
+	minExpiryWindow, maxExpiryWindow = 384, 4096
+	// expiryPageSize amortizes the start of a read, which the store abandons and repeats in the background if it is long.
+	expiryPageSize     = 1024
+	maxExpiryScanCount = 20_000
 	// expiryInterval lets a steady stream of expiries share its reads.
 	expiryInterval = 10 * time.Millisecond
 	// expiryRetryInterval is also the age from which a running expiry is presumed to wait for a failed group, and delays no other.
@@ -57,8 +59,12 @@ type expirer struct {
 
 	isReading       bool
 	readAt, retryAt time.Time
-	// endedDuringRead has the holds that the running read may wrongly return as active.
-	endedDuringRead map[schema.OrderID]bool
+	// queued has the releases of the last page that wait for the window. The next read starts when it is empty.
+	// The first of them expired at queuedFrom.
+	queued     [][]byte
+	queuedFrom int64
+	// endedSinceRead has the holds that the running read, or queued, may wrongly have as active.
+	endedSinceRead map[schema.OrderID]bool
 	// running is in the order of their starts.
 	running []runningExpiry
 	// fullSKUs has, for the next release of a hold, the SKUs that have declined its units.
@@ -80,8 +86,8 @@ type runningExpiry struct {
 
 // expiryPage is one read of a scan.
 type expiryPage struct {
-	// active has encoded schema.HoldView values, the first of which expires at firstActiveTime.
-	active          [][]byte
+	// releases has the encoded schema.ReleaseHold of each active hold, the first of which expires at firstActiveTime.
+	releases        [][]byte
 	firstActiveTime int64
 	// next is the first row that the read has not taken. Its ExpiresAt is noExpiry at the end of the table.
 	next    holds.Position
@@ -102,11 +108,23 @@ func readExpiryPage(view orders.View, start holds.Position, endTime int64) expir
 		}
 		return true
 	})
-	for _, id := range ids {
-		page.active = append(page.active, view.GetActiveHold(id))
-	}
-	page.hasRows = rowCount > 0
+	page.releases, page.hasRows = readReleases(view, ids), rowCount > 0
 	return page
+}
+
+func readReleases(view orders.View, ids []schema.HoldID) [][]byte {
+	const typicalReleaseSize = 80
+	releases, buffer := make([][]byte, len(ids)), make([]byte, 0, len(ids)*typicalReleaseSize)
+	var request schema.Request
+	for i, id := range ids {
+		record, _ := schema.DecodeRecord(view.GetHoldRecord(id)) // Both were decoded before they were stored.
+		_ = request.Decode(record.Request)
+		hold, start := schema.NewHoldView(&record, &request), len(buffer)
+		release := hold.NewRelease()
+		buffer = release.Append(buffer)
+		releases[i] = slices.Clip(buffer[start:])
+	}
+	return releases
 }
 
 // observeHoldCommit follows the apply of a hold or of its end.
@@ -116,8 +134,8 @@ func (l *leader) observeHoldCommit(now time.Time, a *twophase.Attempt) {
 		e.earliestNew = min(e.earliestNew, a.CreatedAt+a.Plan.HoldExpiry)
 		return
 	}
-	if delete(e.fullSKUs, a.Plan.Order); e.isReading {
-		e.endedDuringRead[a.Plan.Order] = true
+	if delete(e.fullSKUs, a.Plan.Order); e.isReading || len(e.queued) > 0 {
+		e.endedSinceRead[a.Plan.Order] = true
 	}
 	if a.Plan.Spec.Operation == schema.ReleaseHold {
 		l.countExpiry(now, a)
@@ -136,16 +154,20 @@ func (l *leader) countExpiry(now time.Time, a *twophase.Attempt) {
 // expireHolds has the result of Flush.
 func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	e := &l.expirer
-	if min(e.dueAt, e.earliestNew) == noExpiry && !e.needsRetry && e.retry == nil || e.isReading || !l.mayExpireHolds() {
+	if min(e.dueAt, e.earliestNew) == noExpiry && !e.needsRetry && e.retry == nil && len(e.queued) == 0 || e.isReading || !l.mayExpireHolds() {
 		return time.Time{}
 	}
 	for len(e.running) > 0 && (l.orderLocks.holders[e.running[0].hold] == nil || now.Sub(e.running[0].startedAt) >= expiryRetryInterval) {
 		e.running = e.running[1:]
 	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
+	window := getExpiryWindow(groupTime - min(dueAt, e.queuedFrom, groupTime))
+	for ; len(e.queued) > 0 && len(e.running) < window; e.queued = e.queued[1:] {
+		l.startExpiry(now, e.queued[0], e.endedSinceRead)
+	}
 	isRetryDue := e.retry != nil || e.needsRetry && !now.Before(e.retryAt)
 	switch {
-	case len(e.running) > getExpiryWindow(groupTime-min(dueAt, groupTime))-expiryPageSize:
+	case len(e.queued) > 0:
 		return e.running[0].startedAt.Add(expiryRetryInterval)
 	case now.Before(e.readAt):
 		return e.readAt
@@ -166,7 +188,7 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 }
 
 func getExpiryWindow(lateMilliseconds int64) int {
-	return int(min(minExpiryWindow*(1000+lateMilliseconds)/1000, maxExpiryWindow))
+	return int(min(minExpiryWindow+5*minExpiryWindow*lateMilliseconds/maxExpiryDelay.Milliseconds(), maxExpiryWindow))
 }
 
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
@@ -174,23 +196,21 @@ func (l *leader) mayExpireHolds() bool {
 	return l.getRefusal() == schema.OK && l.getWriteRefusal() == schema.OK && l.areSalesVerified
 }
 
-// readExpiries starts the expiries of a page, after it has passed that page to advance.
+// readExpiries queues the expiries of a page, after it has passed that page to advance.
 func (l *leader) readExpiries(start holds.Position, endTime int64, advance func(*expiryPage)) {
 	e := &l.expirer
-	if e.isReading = true; e.endedDuringRead == nil {
-		e.endedDuringRead = map[schema.OrderID]bool{}
+	if e.isReading = true; e.endedSinceRead == nil {
+		e.endedSinceRead = map[schema.OrderID]bool{}
 	}
+	clear(e.endedSinceRead)
 	var page expiryPage
 	l.StartRead(func(reader state.Reader) { page = readExpiryPage(l.table.NewView(reader), start, endTime) }, func(isComplete bool) {
-		defer clear(e.endedDuringRead)
 		if e.isReading = false; !isComplete {
 			e.readAt = l.now.Add(expiryRetryInterval)
 			return
 		}
 		advance(&page)
-		for _, subject := range page.active {
-			l.startExpiry(l.now, subject, e.endedDuringRead)
-		}
+		e.queued, e.queuedFrom = page.releases, page.firstActiveTime
 	})
 }
 
@@ -243,11 +263,11 @@ func (l *leader) skipEndedHolds(now time.Time, unpaired holds.UnpairedCounts) {
 	l.proposeHoldsEnded(activeFrom)
 }
 
-// startExpiry takes the encoded schema.HoldView of a hold that is active unless it is in ended. It skips one whose
+// startExpiry takes the encoded schema.ReleaseHold of a hold that is active unless it is in ended. It skips one whose
 // transaction would only wait for a failed group.
-func (l *leader) startExpiry(now time.Time, subject []byte, ended map[schema.OrderID]bool) {
+func (l *leader) startExpiry(now time.Time, release []byte, ended map[schema.OrderID]bool) {
 	spec, request := operation.FindSpec(schema.ReleaseHold), &l.expirer.request
-	if spec.Resolve(request, subject); ended[request.Order] {
+	if _ = request.Decode(release); ended[request.Order] { // This leader has encoded it.
 		return
 	}
 	for _, line := range request.Cart.Lines {
@@ -260,21 +280,24 @@ func (l *leader) startExpiry(now time.Time, subject []byte, ended map[schema.Ord
 		return
 	}
 	w := scheduler.Waiter{
-		Caller: rpc.NewInternalCaller(), Request: request.Append(make([]byte, 0, len(subject)+32)),
+		Caller: rpc.NewInternalCaller(), Request: release,
 		Deadline: now.Add(scheduler.MaxCopyLifetime), ArrivalSequence: l.attempts.GetNextSequence(),
 	}
 	ownerHash := l.table.HashName(request.Owner)
 	keyHash := l.table.HashKey(ownerHash, request.Key)
 	if l.orderLocks.holders[request.Order] != nil || l.findTransaction(keyHash, w.Request) != nil {
-		l.startKeyed(now, &w, spec, request, subject) // It queues, or extends the deadline of the running release.
+		l.startKeyed(now, &w, spec, request, nil) // It queues, or extends the deadline of the running release.
 		return
 	}
-	// The key of an active hold has no outcome, and subject is current, which saves the two reads of startKeyed.
+	// The key of an active hold has no outcome, and its state is known, which saves the two reads of startKeyed.
 	t := l.addKeyedTransaction(now, &w, spec, request.Owner, ownerHash, keyHash)
 	t.Plan.Order, l.expirer.running = request.Order, append(l.expirer.running, runningExpiry{request.Order, now})
 	l.orderLocks.acquire(t)
-	l.planTransaction(now, t, request, subject)
+	l.planTransaction(now, t, request, activeHoldState)
 }
+
+// activeHoldState is all that the plan of a release reads of its subject.
+var activeHoldState = schema.HoldState{}.Append(nil)
 
 // deferLateCheckout takes a transaction that has its hold's lock, and that hold. If the hold is due, it starts the expiry
 // and makes the gateways send the checkout again: a decline that preceded that record would contradict reads of the hold.
@@ -283,7 +306,9 @@ func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte
 		return false
 	}
 	l.refuseTransaction(t, schema.Expired)
-	l.startExpiry(now, subject, nil)
+	hold, _ := schema.DecodeHoldView(subject) // The read has just encoded it.
+	release := hold.NewRelease()
+	l.startExpiry(now, release.Append(nil), nil)
 	return true
 }
 

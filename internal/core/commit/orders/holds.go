@@ -34,10 +34,8 @@ func newActiveHoldView(record []byte) []byte {
 	return append(schema.HoldState{}.Append(make([]byte, 0, 1+len(record))), record...)
 }
 
-// GetActiveHold is FindHold for a hold that is known to be active.
-func (v View) GetActiveHold(id schema.HoldID) []byte {
-	return newActiveHoldView(v.getRecord(schema.OrderID(id)))
-}
+// GetHoldRecord returns the encoded schema.Record of a stored hold, which the next read invalidates.
+func (v View) GetHoldRecord(id schema.HoldID) []byte { return v.getRecord(schema.OrderID(id)) }
 
 func (v View) listHolds(request *schema.Request) schema.Response {
 	page := schema.PageBuilder{Limit: request.Limit}

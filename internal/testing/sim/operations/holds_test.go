@@ -97,6 +97,27 @@ func TestManyHoldsExpireOnTimeAfterFailover(t *testing.T) {
 	})
 }
 
+func TestExpiriesOfBurstAreOnTimeOverSlowLinks(t *testing.T) {
+	const holdCount = 8000
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.AdjustStock(sim.SKUName, "restock", holdCount)
+		for first := 0; first < holdCount; first += 1000 {
+			var responses []func() schema.Response
+			for i := first; i < first+1000; i++ {
+				hold := schema.Request{Operation: schema.Hold, Owner: fmt.Append(nil, i), Key: []byte("key"), Cart: schema.Cart{Lines: []schema.Line{sim.AvailableLine}}, Amount: 3}
+				responses = append(responses, s.SubmitAt(s.Client, sim.OrderGroup, hold))
+			}
+			for _, getResponse := range responses {
+				sim.RequireEqual("the code of a hold", getResponse().Code, schema.OK)
+			}
+		}
+		s.LinkDelay = 30 * time.Millisecond
+		s.RunFor(5 * time.Second)
+		status := s.GetLeader(sim.OrderGroup).GetStatus(sim.OrderGroup)
+		sim.RequireEqual("the numbers of expiries and late ones", [2]uint64{status.ExpiredHolds, status.LateExpiries}, [2]uint64{holdCount, 0})
+	})
+}
+
 func TestStatusCountsLateExpiries(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		s.AwaitHold(s.NewHold("timely", 1, 1))

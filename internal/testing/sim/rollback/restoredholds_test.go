@@ -57,7 +57,7 @@ func TestExpiryAfterRestoreSkipsEndedHolds(t *testing.T) {
 				release := s.AwaitOutcome(s.Send(s.NewRelease(hold)), schema.OK)
 				record.CreatedAt -= (48 * time.Hour).Milliseconds()
 				hold.CreatedAt, hold.ExpiresAt = record.CreatedAt, record.GetHoldExpiry()
-				release.CreatedAt, release.Request = record.CreatedAt, s.NewRelease(hold).Request.Append(nil)
+				release.CreatedAt, release.Request = record.CreatedAt, s.NewRelease(hold).Append(nil)
 				records = append(records, record, release)
 			}
 			s.Random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
