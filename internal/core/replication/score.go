@@ -18,7 +18,11 @@ func (g *raftGroup) getScore(member int) int {
 	if condition == liveness.Demoted && preference == placement.Planned { // The plan has its own backoff.
 		condition = liveness.Healthy
 	}
-	return (int(condition)*int(placement.PreferenceCount)+int(preference))*layout.ReplicaCount + g.getAnnouncedRank(member)
+	return computeScore(condition, preference, g.getAnnouncedRank(member))
+}
+
+func computeScore(condition liveness.Condition, preference placement.Preference, rank int) int {
+	return (int(condition)*int(placement.PreferenceCount)+int(preference))*layout.ReplicaCount + rank
 }
 
 func (g *raftGroup) getCondition(member int) liveness.Condition {

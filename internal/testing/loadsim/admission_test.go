@@ -126,7 +126,7 @@ func TestGreedyClientsDoNotDelayShoppers(t *testing.T) {
 			c.SetLoad(load)
 			s := c.Run(2 * time.Second).Summarize()
 			expectSummary(t, fmt.Sprint(s.BulkCount, " bulk calls"), s,
-				s.P99 <= 100*time.Millisecond && s.ShedCount == 0 && s.BulkCount > 0 && s.FailoverCount == 0)
+				s.P99 <= 100*time.Millisecond && s.ShedCount == 0 && s.BulkCount > 0 && s.FailoverCount == 0 && len(s.LeaderChanges) <= len(c.Layout.Groups))
 		})
 	}
 }

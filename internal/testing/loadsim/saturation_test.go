@@ -15,13 +15,13 @@ func TestSaturationDoesNotKeepReplacingLeaders(t *testing.T) {
 		conditions Conditions
 		load       Load
 		// These are per group. Only a replacement shows that a lack of bandwidth follows the leadership.
-		maxFailoverCount, maxTransferCount int
+		maxFailoverCount, maxChangeCount int
 	}{
 		"one core":     {Options{CoreCount: 1, Costs: NewSmallVMCosts()}, Conditions{Slowdown: 4}, Load{Rate: 60_000}, 0, 1},
 		"two cores":    {Options{CoreCount: 2, Costs: NewSmallVMCosts()}, Conditions{Slowdown: 4}, Load{Rate: 40_000, IsUnrouted: true}, 0, 1},
 		"shared cores": {Options{SharedCoreCount: 2}, Conditions{Slowdown: 4}, Load{Rate: 40_000}, 0, 0},
-		"quota":        {Options{CoreCount: 1}, Conditions{StoppedPercent: 80}, Load{Rate: 40_000}, 3, 1},
-		"bandwidth":    {Options{}, Conditions{MbitPerSecond: 20}, Load{Rate: 15_000}, 3, 1},
+		"quota":        {Options{CoreCount: 1}, Conditions{StoppedPercent: 80}, Load{Rate: 40_000}, 3, 3},
+		"bandwidth":    {Options{}, Conditions{MbitPerSecond: 20}, Load{Rate: 15_000}, 3, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,8 +40,8 @@ func TestSaturationDoesNotKeepReplacingLeaders(t *testing.T) {
 			if limit := test.maxFailoverCount * len(c.Layout.Groups); failoverCount > limit {
 				t.Errorf("%d failovers, expected at most %d", failoverCount, limit)
 			}
-			if count, limit := len(overload.LeaderChanges)+len(after.LeaderChanges)-failoverCount, test.maxTransferCount*len(c.Layout.Groups); count > limit {
-				t.Errorf("%d transfers, expected at most %d", count, limit)
+			if count, limit := len(overload.LeaderChanges)+len(after.LeaderChanges), test.maxChangeCount*len(c.Layout.Groups); count > limit {
+				t.Errorf("%d leader changes, expected at most %d", count, limit)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,10 @@ func TestDamagedMajorityAnswersRightOrRefuses(t *testing.T) {
 				recoveryCount++
 			} else {
 				refusalCount++
-				s.RequireWaitReason(group, recovery.EmptyDisks, recovery.OldDisks, recovery.DamagedDisks, recovery.DetachedLogs, recovery.Checkpoint)
+				// A member without its store evaluates no reports, so only another one can name the cause.
+				if slices.ContainsFunc(members, func(n *sim.Node) bool { return !n.IsWaitingFor(group, recovery.Checkpoint) }) {
+					s.RequireWaitReason(group, recovery.EmptyDisks, recovery.OldDisks, recovery.DamagedDisks, recovery.DetachedLogs)
+				}
 				restoreDisks()
 			}
 			s.RequireSold(int64(round + 1))
