@@ -57,7 +57,8 @@ func limitMemory(ctx context.Context) error {
 	residentLimit := getResidentLimit(memlimit.FromCgroup)
 	var pacer gcPacer
 	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
-		debug.SetMemoryLimit(computeHeapLimit(residentBytes, residentLimit))
+		pacer.heapLimit = computeHeapLimit(residentBytes, residentLimit)
+		debug.SetMemoryLimit(pacer.heapLimit)
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(pacer.computeGCPercent(readHeapBytes()))
 		}
@@ -106,7 +107,7 @@ func watchResidentMemory(ctx context.Context, interval time.Duration, visit func
 
 // gcPacer takes one sample per memoryCheckInterval.
 type gcPacer struct {
-	allocatedBytes int64
+	heapLimit, allocatedBytes int64
 	// growthBytes is the room that the recent peak of allocations needs.
 	growthBytes int64
 }
@@ -120,7 +121,8 @@ func readHeapBytes() (liveBytes, scannableBytes, allocatedBytes int64) {
 // computeGCPercent lowers the room slowly, because the runtime releases unused pages.
 func (p *gcPacer) computeGCPercent(liveBytes, scannableBytes, allocatedBytes int64) int {
 	neededBytes := (allocatedBytes - p.allocatedBytes) * scannableBytes / maxScannedBytes
-	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes)
+	// A heap at its limit would let the stores' growth between two samples exceed the resident limit.
+	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes, p.heapLimit*3/4-liveBytes)
 	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), limitBytes)
 	return int(min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/max(liveBytes, 1), 100), maxGCPercent))
 }

@@ -82,7 +82,7 @@ func TestRowCachesLeaveRoomForHeapBelowKernelLimit(t *testing.T) {
 
 func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 	const liveBytes = 200 << 20
-	var pacer gcPacer
+	pacer := gcPacer{heapLimit: 1500 << 20}
 	var allocatedBytes int64
 	for _, phase := range []struct {
 		bytesPerSample, scannableBytes int64
@@ -96,5 +96,16 @@ func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 		if percent != phase.expectedPercent {
 			t.Errorf("%d bytes per sample gave GOGC %d, expected %d", phase.bytesPerSample, percent, phase.expectedPercent)
 		}
+	}
+}
+
+func TestHeapGrowthStaysBelowHeapLimit(t *testing.T) {
+	const liveBytes = 200 << 20
+	pacer, percent := gcPacer{heapLimit: 800 << 20}, 0
+	for sample := range int64(60) {
+		percent = pacer.computeGCPercent(liveBytes, 48<<20, sample<<30)
+	}
+	if percent != 200 {
+		t.Errorf("GOGC is %d, expected 200, which leaves a quarter of the limit", percent)
 	}
 }
