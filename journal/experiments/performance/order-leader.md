@@ -40,3 +40,38 @@ while they fit. Fixed shards need at least eight order groups for 600,000/s, sin
   Switched every second within one run on saturated cores, five settings gave 37.0 to 38.7 µs: saturation makes the same batches. So it adds no capacity. Not kept.
 - **Room in the heap by allocation rate alone.** Followers allocate 200 MB/s without pointers. Their larger heaps only added page faults to the first seconds of a peak.
 - **The guess that cold instruction caches dominate.** Doubling the batches lowered a gateway loop from 43 to 41%.
+
+## Where the rate ends
+
+Quiet 32-vCPU machines, 6/2/2 groups, one run per row. The sandboxes met different hosts. 600,000/s is **not met**, and no run held p99 at 50 ms throughout.
+
+| Rate, duration | p50/p99, ms | Node µs; order leader | Steal | Notes |
+|---|---|---|---|---|
+| 400,000/s, 15 s | 27/58 | 34.6; 15.6 | 0.1% | 4/1/4 groups |
+| 450,000/s, 20 s | 28/66 | 37.8; 17.9 | 0.4% | 17 cores, and 2.5 for the generator |
+| 450,000/s, 25 s | 30/99 | 37.8; 18.1 | 2.0% | With a fresh `default.pgo`, and profiled |
+| 450,000/s, 20 s | 41/160 | 41.2; 19.9 | 0.5% | A slower host, with instrumentation |
+| 550,000/s, 15 s | 75/2,818, errors | 33.6; 15.7 | 1.4% | p99 of 56 to 120 ms for 7 s, then overloaded |
+| 380,000/s, 120 s | 69/7,471, errors | 42.0; 20.2 | 13.8% | Decides nothing. At 35 to 45 million orders most seconds had a p99 of 33 to 60 ms; 1,633 MiB. |
+
+- **No loop is the limit any more.** At 550,000/s the busiest is 67% busy, the disk writes 460 MB/s, a log append takes 4 ms, and no write buffer fills. But the nodes' threads wait
+  14 core-seconds per second for a core while 7 vCPUs stay idle. The first guesses, the admission window and the disk, were wrong.
+- **The tail comes in periods.** Per 100 ms at 450,000/s, p99 is 30 ms for seconds, and then 100 to 180 for 1 to 3 s. A collection adds 15 to 20 ms. The periods' cause is not known.
+- **A fresh machine's first 6 s overload**, in all three series that began with fresh memory (steal 3.5 to 31%). Ten nodes touch several GiB for the first time then, and the host must back them.
+  That alone fails a p99 over 120 s.
+
+The leader's 18 µs at 450,000/s, against a roofline of about 5:
+
+| Stage | µs |
+|---|--:|
+| HTTP/2, JSON and handlers; 2.2 with a warm cache | 4.5 |
+| Coordinator, of which prefetches of its 1,136-byte transactions are about 1 | 4.1 |
+| Stores, the inventory participant and checkpoints | 2.8 |
+| Waiting, waking and the loops | 2.3 |
+| Gateway, RPC and admission | 1.4 |
+| Sockets, TLS, Raft and the log | 1.5 |
+| Allocation, collection and page faults | 1.2 |
+| Compression | 0.7 |
+
+When the host's memory is contended, a prefetched line costs 25 ns and not 8, so the sizes of the per-request objects count after all: halving them would save about 1 µs.
+The next steps are that, touching the heap's and the buffers' pages before a peak needs them, and followers that do not apply.
