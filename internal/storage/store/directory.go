@@ -86,6 +86,7 @@ type Directory struct {
 	storedVersion int
 
 	background *background.Budget
+	remover    *remover
 	// filterSize is the memory that the filters of all stores take.
 	filterSize atomic.Int64
 	// reservedSize is the most that the running merges and migrations write.
@@ -141,6 +142,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	d := &Directory{
 		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount, options.MemoryPercent),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
+		remover:       newRemover(),
 		handles:       sstable.NewHandleCache(fileSystem, cmp.Or(options.MaxOpenFileCount, math.MaxInt)),
 		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
 		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),

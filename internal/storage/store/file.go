@@ -149,7 +149,7 @@ func (f *file) release() {
 	// A file that was only read loses nothing if closing it fails.
 	isStarted := t.startTask(func() {
 		_ = f.Close()
-		t.removeEntry(f.getName())
+		t.removeObsoleteFile(f)
 	})
 	if !isStarted {
 		_ = f.Close()
