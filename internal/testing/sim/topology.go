@@ -78,7 +78,9 @@ func (n *Node) storeTopology(topology *layout.Topology) {
 		n.StopProcess(false)
 		n.isPromoted = true
 		member := n.Nodes[binding.Member]
-		if !member.CanDamage() {
+		// A resize's group that has never committed anything waits for all five members, and has nothing to lose.
+		isNew := func(group *layout.Group) bool { return group.Step > 0 && len(n.Groups[group.ID].Committed) == 0 }
+		if !member.CanDamage() && slices.ContainsFunc(member.listOwnGroups(), func(group *layout.Group) bool { return !isNew(group) }) {
 			Failf("unsafe replacement: node %d loses its disk while two other members have damaged ones", member.ID)
 		}
 		member.StopProcess(true)

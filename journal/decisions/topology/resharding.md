@@ -55,11 +55,17 @@ A retired order group keeps serving its feed. At its end, a cursor continues in 
 every source must be retired, and the target must have exactly their items. The usual checks of the history follow.
 Clock offsets are at most 1 s there, because a target's time stands still until its clocks reach that of its sources.
 
-All seven planted bugs are caught; the rarest, a cutover before the drain, at seed 39. The seeds also found two bugs elsewhere:
+All seven planted bugs are caught: six of them within 100 random seeds, and one by a scenario. The seeds also found two bugs elsewhere:
 
 - The log dropped the records of a group that one start omitted, and that group later returned empty but verified.
 - Lost entries filled a follower's catch-up window, and the append that would have revealed the loss waited for that window.
   Only an idle group showed it, such as a retired one.
+
+On one loaded machine with 16 cores, data of the third release with 2 million orders and 1 million accounts went from 10 to 20 nodes in 22 s,
+and back in 27 s, at 15,000 checkouts/s. The restarts took about 10 s of each. No request failed, the longest took 375 ms, and the audit was clean.
+
+The first such run had a median of 39 ms after the resize, which no simulator showed. A node created its loops in the order of
+group IDs, so a new order group's batch missed the round of the inventory group beside it, and each round lasted until its timeout.
 
 ## What remains
 

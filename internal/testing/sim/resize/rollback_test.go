@@ -38,7 +38,7 @@ func TestRollbackOfUnwitnessedCommitRepeatsTheCutover(t *testing.T) {
 				frozen := s.CopyRunningGroup(source)
 				s.ReleaseMessages()
 				s.Network.Intercept = func(m message.Message) bool { return sim.HasType(m, message.StreamReply) }
-				awaitPhase(s, source, reshard.Committed)
+				s.RunUntil("the commit", func() bool { return s.GetPhase(source) >= reshard.Committed })
 				s.RunFor(3 * time.Second)
 				sim.RequireEqual("whether the source has retired before its commit was witnessed", s.GetPhase(source) != reshard.Committed, false)
 				s.RestoreGroups(frozen)
