@@ -3,7 +3,6 @@ package layout
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
 )
@@ -40,19 +39,6 @@ const (
 var kindNames = [kindCount]string{"order", "inventory", "payment", "metadata"}
 
 func (k Kind) String() string { return kindNames[k] }
-
-// MarshalText implements encoding.TextMarshaler.
-func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (k *Kind) UnmarshalText(text []byte) error {
-	index := slices.Index(kindNames[:], string(text))
-	if index < 0 {
-		return fmt.Errorf("kind is %q; expected one of %q", text, kindNames)
-	}
-	*k = Kind(index)
-	return nil
-}
 
 // Group is one Raft group. While it is active, it owns the slots [FirstSlot, EndSlot) of its kind.
 type Group struct {

@@ -31,6 +31,36 @@ type PlacedGroup struct {
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
+// groupFields is a PlacedGroup without its JSON methods.
+type groupFields PlacedGroup
+
+// encodedGroup names the kind. Kind itself must stay a number in JSON, because the manifests of backups have it.
+type encodedGroup struct {
+	ID   *GroupID `json:"id"`
+	Name *string  `json:"name"`
+	Kind string   `json:"kind"`
+	*groupFields
+}
+
+// MarshalJSON implements json.Marshaler.
+func (g PlacedGroup) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedGroup{&g.ID, &g.Name, g.Kind.String(), (*groupFields)(&g)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (g *PlacedGroup) UnmarshalJSON(data []byte) error {
+	encoded := encodedGroup{&g.ID, &g.Name, "", (*groupFields)(g)}
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	index := slices.Index(kindNames[:], encoded.Kind)
+	if index < 0 {
+		return fmt.Errorf("kind is %q; expected one of %q", encoded.Kind, kindNames)
+	}
+	g.Kind = Kind(index)
+	return nil
+}
+
 // OperationKind says what an Operation does.
 type OperationKind string
 
