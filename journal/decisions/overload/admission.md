@@ -228,3 +228,26 @@ and documented API limits are separated by a model-labelled list of names, and t
 | In the rest | 34 | 42 |
 
 The aim was a third of the first release's. The HTTP servers are now own code, whose limits were a library's before.
+
+## Two shared cores, after leader placement
+
+Single runs on an idle machine with 300,000 accounts. The builds ran at different rates, so these do not compare them.
+
+| Scenario | Build | Rate | Committed |
+|---|---|--:|--:|
+| `retries` | 33ccfee | 30,000/s, given | 144% |
+| `retries` | With placement, and counters | 45,000/s, given | 46% |
+| `overload` | 33ccfee | 50,000/s, given | 92% |
+| `overload` | With placement, and counters | 70,500/s, measured | 18%; the generator was 1.3 s late |
+
+The new build's runs at the old one's rates printed no result; each started on the ports that the old one had just left. On a host with a load average of 40, both builds
+committed 1.5 to 26% in `overload` at 40,000/s, and 18 and 20% in `retries` at 30,000/s.
+
+- **The Go client left an overloaded leader.** A 429 did not count as an answer, so one timeout marked the leader as failed, and over 80% of the attempts went to followers. Those then refused or forwarded the same flood
+  on the same cores. With 429s counted, two of three samples on the idle machine had under 1% there; on the busy host the leader still fell silent for longer than the client allows.
+- **What remains in `retries`:** the leader refused 220,000 to 540,000 requests/s on one thread, and its sockets stayed backlogged for up to 1.3 s. It answered about 38,000/s, often after the client's timeout.
+  At ten times the rate with six attempts, the simulator's refusals alone exceed that thread. That needs a cheaper refusal, and no other control law.
+- **What remains in `overload`:** one sample had 88,000 checkouts decoded within 250 ms, although a flooded gateway should decode three per answer. The cause was not found.
+  The watchdog, which measures wall time, gave a starved node up to seven threads.
+- **Not built: one control loop** in place of the rules. A limit from latency alone has failed twice above, and a stall of 2 s must shed nothing.
+- The simulator's starved nodes are no guide here. It runs an iteration at once, at the contention of its start, so a thread vanishes for seconds.

@@ -136,6 +136,18 @@ An idle machine without steal time, with the zone paused for 15 s at 90,000/s, h
 There the returning nodes needed a snapshot of the inventory group, which was sent four times in 5 s, three times with the same size. The likely cause, from the code: an installation waits for the replica's own checkpoint,
 which is paced by the rate at which its buffer filled, pause included. The leader gives up after 1 s. A received snapshot now ends that pacing.
 
+All runs on the idle machine, with at most 0.1% steal time and a core per node:
+
+| Load | Before the snapshot's fix and the later rules of placement | After |
+|---|---|---|
+| 120,000/s: p99 | 127 ms | 68; 33 ms |
+| 150,000/s: p99 | 50.2 ms | |
+| 90,000/s with the pause: longest wait; worst other second's p99 | 358 and 354; 103 and 111 ms | 381; at most 100 ms |
+| 25 nodes at 160,000/s with the pause | 3.6 s at the return, in the earlier section | 648 ms at the loss. The worst second after the return had a p99 of 85 ms, and each member got one snapshot. |
+
+The 127 and 68 ms were each the first run on a fresh virtual machine. The second of them had no change of leader, and its slow seconds were the early ones. First touches of memory are a guess.
+The held rate was not searched for, so 90,000/s is 75% of the goal, and perhaps only 60% of that rate.
+
 In the simulator, clients without a budget now wait 1.2 s instead of 2.7 s, and get no 429. That is two timeouts in the lost zone, which no server can shorten.
 
 ## Still open at first
