@@ -33,3 +33,22 @@ The wait grows with the bytes, and so with the stored orders: five replicas remo
 ## Result
 
 One pair as above, for 70 s: p99 fell from 111 to 72 ms, the 90th percentile of the intervals' p99 from 72 to 59, and the correlation with removals from 0.31 to 0.
+
+One pair on an otherwise idle 32-vCPU machine, at 380,000/s for 55 s:
+
+| | All at once | In steps |
+|---|--:|--:|
+| Steal time | 0.4% | 0.1% |
+| p99, ms | 51 | 43 |
+| p99 of the worst 500 ms | 115 | 60 |
+| Correlation with checkpoints; with merges | 0.16; 0.01 | 0.06; -0.06 |
+
+**What remains.** While over 40 merges ran on the one disk, p99 was 50 to 60 ms against a median of 36. All groups of a new cluster reach each level together.
+An earlier run of 100 s at 350,000/s had waits of up to 1.9 s between seconds 58 and 82, with 2.1% steal overall. It was the first on its machine, as were two other
+runs with such waits and with 5 and 14% steal, but its cause was not isolated. No run since the change has been as long.
+
+## Slower checkpoints
+
+On two cores at 42,000/s, saving a buffer at 1.3 times its fill rate instead of twice lowered p99 from 51 to 37 ms, in one pair of 26 s without steal. It is not adopted yet.
+A snapshot's installation, and a repair that needs a peer's next checkpoint, would wait up to 11.5 s instead of 7.5 for the running one, and a replay would be 18% longer.
+Those two should first end the pacing, as a full buffer does.
