@@ -114,7 +114,12 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/storage
 
+- [Every follower applies the log](decisions/storage/followers-apply.md)
 - [Storage format version 2](decisions/storage/format-2.md)
+- [Storage format version 3](decisions/storage/format-3.md)
+- [Huge pages for the stores](decisions/storage/huge-pages.md)
+- [Key lookups as orders accumulate](decisions/storage/key-lookups.md)
+- [Removing obsolete files in steps](decisions/storage/paced-removal.md)
 - [Row cache](decisions/storage/row-cache.md)
 - [Snapshots of large stores](decisions/storage/snapshot-rounds.md)
 - [State store](decisions/storage/state-store.md)
@@ -143,6 +148,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One group per replica set or several](decisions/topology/group-counts.md)
 - [A live topology that no checkout needs](decisions/topology/live-topology.md)
 - [A replaced machine that still runs](decisions/topology/node-replacement.md)
+- [Resharding](decisions/topology/resharding.md)
 - [Keeping later changes behind the cluster version](decisions/topology/rolling-upgrades.md)
 - [Nodes whose settings differ](decisions/topology/settings-check.md)
 
@@ -150,6 +156,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### experiments/performance
 
+- [CPU time of applying and storing, third round](experiments/performance/apply-cost-2.md)
 - [CPU time of applying and storing](experiments/performance/apply-cost.md)
 - [Background work and the tail](experiments/performance/background-work.md)
 - [Busy leaders](experiments/performance/busy-leaders.md)
@@ -158,6 +165,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
+- [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 
@@ -278,6 +286,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A large batch never finished on a slow link](bugs/client/large-batch-on-slow-link.md)
 - [A loopback alias exposed the token](bugs/client/loopback-alias-exposes-token.md)
 - [A partial DNS failure closed the Go client's working connections](bugs/client/partial-dns-answer-closed-connection.md)
+- [The TypeScript client relied on defaults of node:http2](bugs/client/typescript-client-connections.md)
 - [The card procedure voided a used authorization after a 422](bugs/client/void-after-key-reuse.md)
 
 ### bugs/commit
