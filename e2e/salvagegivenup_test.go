@@ -67,7 +67,8 @@ func TestSalvageReadsSavedCopyOfGivenUpLog(t *testing.T) {
 			}
 			return nil
 		})
-		c.RequireNoError(c.Stop(holder)) // It first finishes the copy.
+		c.RequireNoError(c.WaitForListeners(t.Context(), lost[1:]...)) // Until then, their empty disks have nothing that dump can read.
+		c.RequireNoError(c.Stop(holder))                               // It first finishes the copy.
 		dumps := killAndDump(t, c, filepath.Join(directory, "dumps"))
 		restoreGivenUpLog(c, dataDirectory)
 		c.RequireNoError(errors.Join(os.RemoveAll(storeDirectory), os.CopyFS(storeDirectory, os.DirFS(savedStore))))
