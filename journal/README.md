@@ -165,6 +165,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
+- [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)
 - [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
