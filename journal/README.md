@@ -169,6 +169,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
+- [Three runs of five workloads](experiments/performance/three-runs-of-five-workloads.md)
 
 ### experiments/replication
 
