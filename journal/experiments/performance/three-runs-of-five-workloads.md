@@ -18,3 +18,13 @@ That suggests a slower host, or a disk that earlier rounds had left busy; neithe
 
 With the paused zone, that round had a median of 114 ms and waits of 16.5 s, about the length of the pause. So 90,000/s is probably near what the remaining nodes can carry, and beyond
 that the backlog lasts until the zone returns. Single passing runs had hidden this. An [overload](overload-after-placement.md) still loses most of its goodput, which may be the same mechanism.
+
+## The other three workloads
+
+These ran on 7ec228fd, the first two below their goals' rates.
+
+| Workload | Rate | Runs |
+|---|--:|---|
+| Standard, 120 s (goal 600,000/s) | 350,000/s | p99 295 and 672 ms, both with over 6% steal time, which decides nothing; then 42 ms |
+| Two cores (goal 60,000/s) | 42,000/s | p99 47 and 70 ms |
+| 6 ms between zones (goal: a p50 of 25 ms) | 15,000/s | p50 24.8, 25.1 and 24.8 ms |
