@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication"
@@ -18,7 +19,7 @@ import (
 // maxEpochIncrease keeps requests from exhausting the epochs of backups.
 const maxEpochIncrease = 1 << 20
 
-const maxClusterIDSize = 64
+const maxClusterIDSize, maxCancelCauseSize = 64, 1024
 
 // RestoreIncomplete is the problem of a group that serves nothing until a restore has finished.
 const RestoreIncomplete control.ProblemKind = "restore_incomplete"
@@ -32,10 +33,18 @@ const (
 type Maintainer struct {
 	// MaintenanceState is replicated.
 	schema.MaintenanceState
-	group   *layout.Group
-	reads   *ReadServer
-	imports importWindow
-	pause   pause
+	// Resharder must be set before the first request.
+	Resharder Resharder
+	group     *layout.Group
+	reads     *ReadServer
+	imports   importWindow
+	pause     pause
+}
+
+// Resharder is the part of a reshard.Resharder that maintenance requests use.
+type Resharder interface {
+	CancelResize(lastStepNumber uint64, cause string)
+	HasAncestorPoint(ancestor layout.GroupID, point replication.HistoryPoint) bool
 }
 
 // NewMaintainer returns the Maintainer of the store that reads serves.
@@ -66,6 +75,8 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 		return action, len(action.Items) <= maxClusterIDSize
 	case schema.FinishRestore:
 		return action, len(action.Items) == 0
+	case schema.CancelResize:
+		return action, len(action.Items) > 0 && len(action.Items) <= maxCancelCauseSize && utf8.Valid(action.Items)
 	}
 	return action, true
 }
@@ -83,6 +94,9 @@ func (m *Maintainer) GetTable(action *schema.Maintenance) state.Table {
 func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, action *schema.Maintenance) {
 	switch action.Action {
 	case schema.GetState:
+		return
+	case schema.CancelResize:
+		m.Resharder.CancelResize(action.Number, string(action.Items))
 		return
 	case schema.StartPause:
 		m.startPause(now, proposer, action)
@@ -102,8 +116,11 @@ func (m *Maintainer) RespondWithState(
 	proposer *replication.Proposer, history replication.History, caller rpc.Caller, action *schema.Maintenance, setCounts func(*schema.GroupState),
 ) {
 	var earlier replication.HistoryPoint
+	earlierGroup := m.group.ID
 	if reader := codec.NewReader(action.Items); action.Action == schema.GetState {
-		earlier = replication.ReadHistoryPoint(&reader)
+		if earlier = replication.ReadHistoryPoint(&reader); reader.HasMore() {
+			earlierGroup = layout.GroupID(reader.ReadUint())
+		}
 	}
 	proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
 		if !isConfirmed {
@@ -112,6 +129,9 @@ func (m *Maintainer) RespondWithState(
 		}
 		point, _ := history.GetAppliedPoint() // A confirmed read follows the leadership's first command.
 		result := schema.GroupState{MaintenanceState: m.MaintenanceState, HistoryPoint: point.Append(nil), AppliedIndex: point.Index, HasPoint: history.ProvesPoint(earlier)}
+		if earlierGroup != m.group.ID {
+			result.HasPoint = m.Resharder.HasAncestorPoint(earlierGroup, earlier)
+		}
 		if m.pause.term == proposer.GetTerm() { // Otherwise another leader may have served during the pause.
 			result.CompletedPauseID = m.pause.completedID
 		}

@@ -56,7 +56,8 @@ type Agent struct {
 	stamp       layout.Stamp
 	copyPayload []byte
 	// runningGroups omits the metadata group.
-	runningGroups []layout.GroupID
+	runningGroups  []layout.GroupID
+	postedSettings layout.Settings
 	// members is the node's replica set in ascending order, or empty.
 	members []setMember
 	// isLeader is that of the node's replica of the metadata group.
@@ -203,6 +204,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 			a.mergeTopology(adopted)
 		}
 	}
+	a.postSettings()
 	own := a.createReport()
 	reports, isSubmitter := []Report{own}, len(a.members) > 0 || a.tickCount%unassignedReportTicks == 1
 	payload := reportMessage{heartbeat, a.stamp, reports}.encode()

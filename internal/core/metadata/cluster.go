@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -61,10 +62,14 @@ func (s replicaSet) countReports(condition func(*Report) bool) (count int) {
 	return count
 }
 
-// isKnownToQuorums reports whether a quorum of every replica set has the topology with stamp, and nothing beyond it.
+// isKnownToQuorums reports whether a quorum of every serving replica set has the topology with stamp, and nothing beyond it.
+// A set that has only importing or retired groups may be gone for good, and must not block the changes that release it.
 func (c *cluster) isKnownToQuorums(stamp layout.Stamp) bool {
 	for _, set := range c.sets {
-		if set.countReports(func(r *Report) bool { return r.Stamp == stamp }) < quorumSize {
+		isServed := func(g layout.PlacedGroup) bool {
+			return g.State == layout.ActiveGroup && g.FindMember(set[0].Node) >= 0
+		}
+		if set.countReports(func(r *Report) bool { return r.Stamp == stamp }) < quorumSize && slices.ContainsFunc(c.Groups, isServed) {
 			return false
 		}
 	}

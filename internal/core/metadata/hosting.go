@@ -26,6 +26,17 @@ func (a *Agent) setLayout(next *layout.Layout) {
 	}
 }
 
+// postSettings runs at each tick, and posts only a change.
+func (a *Agent) postSettings() {
+	if a.postedSettings == a.Topology.Settings {
+		return
+	}
+	a.postedSettings = a.Topology.Settings
+	for _, id := range a.runningGroups {
+		a.Outbox.Post(message.GetGroupPort(id), message.SettingsChanged{Settings: a.postedSettings})
+	}
+}
+
 func (a *Agent) listHostedIDs() (ids []layout.GroupID) {
 	for _, group := range a.Layout.ListHostedGroups(a.getSelf()) {
 		ids = append(ids, group.ID)

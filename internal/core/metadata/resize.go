@@ -75,7 +75,7 @@ func (c *cluster) checkMembers(group *layout.Group, earlier []layout.Group) erro
 	return nil
 }
 
-// advanceResize changes nothing until a quorum of every replica set has the topology. No later leader can then lack a group
+// advanceResize changes nothing until a quorum of every serving replica set has the topology. No later leader can then lack a group
 // that has replicas, and give its ID to another.
 func advanceResize(t *layout.Topology, o observation) {
 	c := newCluster(t, o.reports)

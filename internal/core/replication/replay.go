@@ -25,6 +25,11 @@ type ReplayedHistory struct {
 	PeerPositions map[layout.GroupID]HistoryPoint `json:"peer_positions,omitempty"`
 }
 
+// Summarize returns the Chain and the Last entry of the applied history. The caller must not modify Chain.
+func (h History) Summarize() ReplayedHistory {
+	return ReplayedHistory{Chain: h.replica.getChain(), Last: h.GetPosition()}
+}
+
 // MayContain reports whether h reaches the index of point, and has no other entry there as far as Chain shows.
 func (h *ReplayedHistory) MayContain(point HistoryPoint) bool {
 	return point.Index <= h.Last.Index && !historyChain(h.Chain).contradicts(point, h.Last.Index)

@@ -21,7 +21,7 @@ const (
 	// freeze and abortCutover have the cutover's ID.
 	freeze
 	abortCutover
-	// commitCutover has that ID and the next layout.
+	// commitCutover has that ID and the next layout, in which the step is finished or cancelled.
 	commitCutover
 	// adoptLayout has a layout. It retires a source, activates a target, and gives other groups their new peers.
 	adoptLayout
@@ -120,6 +120,8 @@ func (r *Resharder) applyLayout(now time.Time, encoded []byte) {
 		if r.phase = Retired; r.cutoverID != successors[0].Cutover.ID {
 			r.phase = Lost
 		}
+	} else if r.phase == Frozen || r.phase == Committed { // Its step was cancelled.
+		r.phase, r.cutoverID = Serving, 0
 	}
 	r.Machine.AdoptLayout(now)
 	if r.leader != nil {
@@ -134,6 +136,7 @@ func (r *Resharder) activateTarget(own *layout.Group) {
 	}
 	for i := range r.imports {
 		r.Machine.Inherit(r.imports[i].inheritance.State)
+		r.lineage = r.lineage.merge(r.imports[i].inheritance.lineage)
 	}
 	// The last page is in an earlier entry, since the driver has committed after its apply.
 	r.phase, r.imports, r.firstOwnIndex = Serving, nil, r.History.GetPosition().Index+1

@@ -9,12 +9,16 @@
 //  5. Once the commit is witnessed, the first source retires, and then the others.
 //  6. The driver publishes the next layout, and every group logs it. That activates the targets.
 //
+// The driver cancels a resize by a commit whose layout has the remaining targets deleted (cancel.go). Its log thus has either
+// that or the cutover. The sources resume when they log that layout.
+//
 // Ordering obligations:
 //
 //   - Only the driver's log ends a freeze. No timer of another source does.
 //   - All sources have retired before any group learns of the next layout, and a retired group confirms no peer's history.
 //   - A group uses a new peer only after it has logged the layout with that peer.
 //   - A target inherits its sources' positions of their peers, so a rollback to before the cutover is detected after it.
+//   - It also inherits their histories, by which it proves that it has the writes of an earlier backup (lineage.go).
 //
 // journal/decisions/topology/resharding.md has the arguments.
 package reshard

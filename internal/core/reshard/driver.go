@@ -30,13 +30,16 @@ type driver struct {
 	attemptCount              int
 	deadline, retryAt, sendAt time.Time
 	// isRetired has the other sources that have confirmed their retirement.
-	isRetired           map[layout.GroupID]bool
-	retireAt, publishAt time.Time
+	isRetired map[layout.GroupID]bool
+	retireAt  time.Time
+	// startedAt is the time of the first flush. cancelCause, unless it is empty, makes the next attempt cancel the resize.
+	startedAt   time.Time
+	cancelCause string
 }
 
 type targetProgress struct {
-	caughtUpAt time.Time
-	ready      layout.Cutover
+	heardAt, caughtUpAt time.Time
+	ready               layout.Cutover
 }
 
 func (d *driver) observeTarget(now time.Time, target layout.GroupID, query *pageQuery) {
@@ -44,7 +47,7 @@ func (d *driver) observeTarget(now time.Time, target layout.GroupID, query *page
 		d.targets = map[layout.GroupID]targetProgress{}
 	}
 	progress := d.targets[target]
-	if query.isCaughtUp {
+	if progress.heardAt = now; query.isCaughtUp {
 		progress.caughtUpAt = now
 	}
 	if query.ready.ID == d.cutoverID {
@@ -53,28 +56,25 @@ func (d *driver) observeTarget(now time.Time, target layout.GroupID, query *page
 	d.targets[target] = progress
 }
 
-// flushDriver has the result of Flush. The targets' queries cause the flushes between the attempts.
+// flushDriver has the result of Flush.
 func (l *leader) flushDriver(now time.Time) (wakeAt time.Time) {
 	d := &l.driver
-	switch {
-	case l.phase == Retired:
-		return l.publishLayout(now)
-	case l.phase == Committed:
-		if l.Machine.IsConfirmed() && l.Gate.GetRequiredIndex() == 0 {
-			l.proposeLayout(l.mustDecodeLayout(l.committedLayout))
-		}
+	if l.phase == Retired {
+		return l.retireOtherSources(now)
+	}
+	switch l.detectStall(now); {
 	case l.phase == Frozen && l.cutoverID != d.cutoverID:
 		d.retryAt = now.Add(abortBackoff)
 		l.proposeAbort()
 	case l.phase == Serving && d.isDecided:
 		d.cutoverID, d.isDecided, d.retryAt = 0, false, now.Add(abortBackoff)
 	case d.cutoverID == 0:
-		if !now.Before(d.retryAt) && l.canExport() && l.areTargetsCaughtUp(now) {
+		if !now.Before(d.retryAt) && (d.cancelCause != "" && l.Machine.IsConfirmed() || l.canExport() && l.areTargetsCaughtUp(now)) {
 			l.startCutover(now)
 		}
 	}
 	if d.cutoverID == 0 || d.isDecided {
-		return wakeAt
+		return now.Add(stallCheckInterval)
 	}
 	return l.continueCutover(now)
 }
@@ -105,8 +105,12 @@ func (l *leader) continueCutover(now time.Time) (wakeAt time.Time) {
 	}
 	switch {
 	case l.phase == Frozen && isReady:
-		d.isDecided = true
-		l.proposer.Propose(l.nodeLayout.FinishStep(cutover).AppendGroups(codec.AppendUint(newCommand(commitCutover), d.cutoverID)))
+		l.proposeCommit(l.nodeLayout.FinishStep(cutover))
+		return wakeAt
+	case d.cancelCause != "":
+		if l.phase == Frozen {
+			l.proposeCommit(l.nodeLayout.CancelSteps(d.cancelCause))
+		}
 		return wakeAt
 	case l.phase == Frozen && !now.Before(d.deadline):
 		d.isDecided = true
@@ -120,6 +124,11 @@ func (l *leader) continueCutover(now time.Time) (wakeAt time.Time) {
 		}
 	}
 	return d.sendAt
+}
+
+func (l *leader) proposeCommit(next *layout.Layout) {
+	l.driver.isDecided = true
+	l.proposer.Propose(next.AppendGroups(codec.AppendUint(newCommand(commitCutover), l.driver.cutoverID)))
 }
 
 func (l *leader) receiveFromSource(kind messageKind, source *layout.Group, cutoverID uint64) {
@@ -139,18 +148,23 @@ func (l *leader) receiveFromSource(kind messageKind, source *layout.Group, cutov
 	}
 }
 
-// publishLayout retires the other sources first. Its result is as for Flush.
+// publishLayout passes the group's layout to all nodes. Its result is as for Flush.
 func (l *leader) publishLayout(now time.Time) (wakeAt time.Time) {
+	if !now.Before(l.publishAt) {
+		l.publishAt = now.Add(publishInterval)
+		l.Outbox.Post(message.TopologyPort, message.CutoverFinished{Layout: l.layout})
+	}
+	return l.publishAt
+}
+
+// retireOtherSources ends with publishLayout. Its result is as for Flush.
+func (l *leader) retireOtherSources(now time.Time) (wakeAt time.Time) {
 	d := &l.driver
 	switch {
 	case l.nodeLayout.StepCount >= l.step.Number:
 		return wakeAt
 	case len(d.isRetired) == len(l.step.Sources)-1:
-		if !now.Before(d.publishAt) {
-			d.publishAt = now.Add(publishInterval)
-			l.Outbox.Post(message.TopologyPort, message.CutoverFinished{Layout: l.layout})
-		}
-		return d.publishAt
+		return l.publishLayout(now)
 	case !now.Before(d.retireAt):
 		d.retireAt = now.Add(resendInterval)
 		for _, source := range l.step.Sources[1:] {

@@ -62,7 +62,9 @@ type Resharder struct {
 	layout, nodeLayout *layout.Layout
 	// pageItemLimit is that of a LimitPages, or 0.
 	pageItemLimit int
-	leader        *leader // nil on a follower
+	// deadNodeTimeout is 0 until the first message.SettingsChanged.
+	deadNodeTimeout time.Duration
+	leader          *leader // nil on a follower
 }
 
 // LimitPages is the event by which a simulation divides a few rows into many pages.
@@ -75,11 +77,13 @@ type leader struct {
 	// proposedStepCount is that of the last layout that this leader has proposed.
 	proposedStepCount uint32
 	// step is the next one of layout, if the node knows it and this group is in it, or the one that has retired this group.
-	step   layout.Step
-	routes routes
-	source source
-	driver driver
-	pulls  []*pull
+	step layout.Step
+	// publishAt is when the node is next told of layout, if it lacks that.
+	publishAt time.Time
+	routes    routes
+	source    source
+	driver    driver
+	pulls     []*pull
 	// reportedCutover is what a target has last told the driver.
 	reportedCutover layout.Cutover
 }
@@ -151,6 +155,9 @@ func (l *leader) selectStep() {
 	if findGroup(step.Sources, l.Group.ID) == nil && findGroup(step.Targets, l.Group.ID) == nil {
 		step = layout.Step{}
 	}
+	if step.Number != l.step.Number {
+		l.driver, l.publishAt = driver{}, time.Time{}
+	}
 	l.step = step
 }
 
@@ -178,6 +185,8 @@ func (r *Resharder) Receive(now time.Time, m message.Message) {
 		if r.nodeLayout = event.Layout; r.leader != nil {
 			r.leader.selectStep()
 		}
+	case message.SettingsChanged:
+		r.deadNodeTimeout = event.Settings.DeadNodeTimeout
 	case LimitPages:
 		r.pageItemLimit = event.ItemCount
 	}
@@ -193,6 +202,12 @@ func (r *Resharder) Flush(now time.Time) (wakeAt time.Time) {
 		l.proposeLayout(r.nodeLayout)
 	}
 	switch {
+	case r.phase == Committed:
+		if l.Machine.IsConfirmed() && l.Gate.GetRequiredIndex() == 0 {
+			l.proposeLayout(l.mustDecodeLayout(l.committedLayout))
+		}
+	case r.phase == Serving && r.layout.StepCount > r.nodeLayout.StepCount:
+		wakeAt = l.publishLayout(now)
 	case l.step.Number == 0:
 	case r.phase == Importing:
 		wakeAt = l.flushTarget(now)

@@ -29,11 +29,11 @@ func (l *leader) canExport() bool {
 
 func (l *leader) receivePageQuery(now time.Time, from message.Address, target *layout.Group, reader *codec.Reader) {
 	query := readPageQuery(reader)
+	if reader.Err() == nil && l.isDriver() {
+		l.driver.observeTarget(now, target.ID, &query)
+	}
 	if reader.Err() != nil || !l.canExport() {
 		return
-	}
-	if l.isDriver() {
-		l.driver.observeTarget(now, target.ID, &query)
 	}
 	reply := codec.AppendUint(l.newPayload(pageReply), query.nonce)
 	switch {
@@ -63,6 +63,7 @@ func (l *leader) exportPage(target *layout.Group, previous position, done func(*
 		var final page
 		if l.phase != Serving && l.Gate.GetRequiredIndex() == 0 && (l.Machine.Drain(now) || failpoint.Active == failpoint.CutOverBeforeDrain) {
 			final.cutoverID, final.inheritance = l.cutoverID, l.Machine.GetInheritance()
+			final.inheritance.lineage = l.lineage.merge(Lineage{l.describeSelf()})
 		}
 		builder := PageBuilder{slots: schema.SlotRange{First: target.FirstSlot, End: target.EndSlot}, itemLimit: l.pageItemLimit}
 		l.Reads.Start(0, l.Machine.NewExport(previous.cursor, builder), func(response schema.Response) {

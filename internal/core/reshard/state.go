@@ -39,6 +39,8 @@ type replicatedState struct {
 	imports []sourceImport
 	// firstOwnIndex follows the log entries whose events a target has imported.
 	firstOwnIndex uint64
+	// lineage is set at a target's activation.
+	lineage Lineage
 }
 
 // position is how far a target has copied one source.
@@ -70,14 +72,16 @@ type Inheritance struct {
 	Term uint64
 	// State is encoded by the Machine.
 	State []byte
+	// lineage ends with the source itself.
+	lineage Lineage
 }
 
 func (i *Inheritance) append(buffer []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint(buffer, i.Term), i.State)
+	return i.lineage.append(codec.AppendBytes(codec.AppendUint(buffer, i.Term), i.State))
 }
 
 func readInheritance(reader *codec.Reader) Inheritance {
-	return Inheritance{reader.ReadUint(), bytes.Clone(reader.ReadBytes())}
+	return Inheritance{reader.ReadUint(), bytes.Clone(reader.ReadBytes()), readLineage(reader)}
 }
 
 // findImport returns the zero value before the first page from source.
@@ -108,6 +112,9 @@ func (r *Resharder) AppendState(buffer []byte) []byte {
 		imported := &r.imports[i]
 		buffer = codec.AppendUint(imported.inheritance.append(imported.append(codec.AppendUint(buffer, uint64(imported.source)))), imported.itemCount)
 	}
+	if r.Group.Step > 0 {
+		buffer = r.lineage.append(buffer)
+	}
 	return buffer
 }
 
@@ -125,6 +132,9 @@ func (r *Resharder) ReadState(reader *codec.Reader) {
 	r.encodedLayout, r.committedLayout = bytes.Clone(reader.ReadBytes()), bytes.Clone(reader.ReadBytes())
 	for range reader.ReadCount() {
 		r.imports = append(r.imports, sourceImport{layout.GroupID(reader.ReadUint()), readPosition(reader), readInheritance(reader), reader.ReadUint()})
+	}
+	if r.Group.Step > 0 {
+		r.lineage = readLineage(reader)
 	}
 	if len(r.encodedLayout) == 0 {
 		return

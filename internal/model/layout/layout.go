@@ -61,7 +61,7 @@ type Group struct {
 type Layout struct {
 	// Groups is indexed by GroupID, and has those of every state.
 	Groups []Group
-	// StepCount is the number of steps that have finished.
+	// StepCount is the number of steps that have finished or were cancelled.
 	StepCount uint32
 	// Metadata is not among Groups, so nothing that serves or copies rows can come to depend on it.
 	Metadata *Group
@@ -81,10 +81,13 @@ func New(groups []Group, hashSeed uint64) *Layout {
 		if g.Kind == Order && l.Metadata == nil {
 			l.Metadata = newMetadataGroup(g)
 		}
+		if g.State >= ActiveGroup {
+			l.StepCount = max(l.StepCount, g.Step)
+		}
 		if g.State != ActiveGroup {
 			continue
 		}
-		l.active, l.byKind[g.Kind], l.StepCount = append(l.active, g), append(l.byKind[g.Kind], g), max(l.StepCount, g.Step)
+		l.active, l.byKind[g.Kind] = append(l.active, g), append(l.byKind[g.Kind], g)
 		for _, member := range g.Members {
 			members[member] = true
 		}

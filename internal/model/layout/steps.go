@@ -16,10 +16,12 @@ type Step struct {
 	Sources, Targets []*Group
 }
 
-// Cutover is the result of a Step. It is zero in the groups of the cluster file, and in those that have never served.
+// Cutover is the result of a Step. It is zero in the groups of the cluster file, and in those whose step has not ended.
 type Cutover struct {
-	// ID is random. A source and a target have the step's final rows only if they have logged it.
+	// ID is random, or 0 if the step was cancelled. A source and a target have the step's final rows only if they have logged it.
 	ID uint64 `json:"id"`
+	// CancelCause is set in the targets of the step at which a resize was cancelled.
+	CancelCause string `json:"cancel_cause,omitzero"`
 	// TermOffset is at least the term of every attempt of an order group's sources, and below that of each of its own.
 	TermOffset uint64 `json:"term_offset,omitzero"`
 }
@@ -90,6 +92,31 @@ func (l *Layout) FinishStep(cutover Cutover) *Layout {
 	return l.ReplaceGroups(groups)
 }
 
+// CancelSteps returns the layout in which all remaining steps have ended without a cutover. Their numbers stay used, so no
+// message or log entry of theirs can be taken for one of a later resize.
+func (l *Layout) CancelSteps(cause string) *Layout {
+	groups := slices.Clone(l.Groups)
+	for i := range groups {
+		if groups[i].Step == l.StepCount+1 {
+			groups[i].Cutover.CancelCause = cause
+		}
+		if groups[i].State < ActiveGroup {
+			groups[i].State = DeletedGroup
+		}
+	}
+	return l.ReplaceGroups(groups)
+}
+
+// FindCancelCause returns "" unless the last resize was cancelled.
+func (l *Layout) FindCancelCause() string {
+	for i := len(l.Groups) - 1; i >= 0 && l.Groups[i].State == DeletedGroup && !l.Groups[i].HasServed(); i-- {
+		if cause := l.Groups[i].Cutover.CancelCause; cause != "" {
+			return cause
+		}
+	}
+	return ""
+}
+
 // GetInitial returns the layout in which the groups of the cluster file are active.
 func (l *Layout) GetInitial() *Layout {
 	if l.StepCount == 0 {
@@ -120,6 +147,7 @@ func (l *Layout) AppendGroups(buffer []byte) []byte {
 		for _, field := range []uint64{uint64(g.FirstSlot), uint64(g.EndSlot), uint64(g.Step), g.Cutover.ID, g.Cutover.TermOffset} {
 			buffer = codec.AppendUint(buffer, field)
 		}
+		buffer = codec.AppendBytes(buffer, []byte(g.Cutover.CancelCause))
 		for _, member := range g.Members {
 			buffer = codec.AppendUint(buffer, uint64(member))
 		}
@@ -138,7 +166,7 @@ func (l *Layout) DecodeGroups(encoded []byte) (*Layout, error) {
 			g.LeaderRanks[member] = reader.ReadUint8()
 		}
 		g.FirstSlot, g.EndSlot, g.Step = Slot(reader.ReadUint()), Slot(reader.ReadUint()), uint32(reader.ReadUint())
-		g.Cutover = Cutover{reader.ReadUint(), reader.ReadUint()}
+		g.Cutover = Cutover{ID: reader.ReadUint(), TermOffset: reader.ReadUint(), CancelCause: string(reader.ReadBytes())}
 		for member := range g.Members {
 			g.Members[member] = NodeID(reader.ReadUint())
 		}

@@ -21,5 +21,8 @@ const Reshard Type = 80
 // LayoutChanged is the event that gives a node's gateways, replicas and replication.Host a later layout.
 type LayoutChanged struct{ Layout *layout.Layout }
 
+// SettingsChanged is the event that gives a node's replicas the cluster's settings, also after each start.
+type SettingsChanged struct{ Settings layout.Settings }
+
 // CutoverFinished is the event, at TopologyPort, that all nodes must learn of the last step that Layout has finished.
 type CutoverFinished struct{ Layout *layout.Layout }

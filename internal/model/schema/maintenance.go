@@ -61,10 +61,12 @@ const (
 	StartPause
 	EndPause
 	ImportItems // BackupID, Section, Items; Number: the ImportCount at which it applies
-	GetState    // Items: empty, or an earlier GroupState.HistoryPoint
+	GetState    // Items: empty, or an earlier GroupState.HistoryPoint. The ID of its group follows if this one has replaced that.
 	Retire      // from ReadOnly; Number: the expected ModeVersion, which it keeps; Items: the SuccessorID
 	// SetPredecessor applies during a restore. Number: the expected ModeVersion; Items: the PredecessorID, or empty once it has retired.
 	SetPredecessor
+	// CancelResize goes to the first source of the running step, and is not logged. Number: the resize's last step; Items: the cause.
+	CancelResize
 	actionEnd
 )
 

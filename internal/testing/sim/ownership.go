@@ -24,6 +24,8 @@ type groupPhase struct {
 	hasImported  bool
 	// finalItems is set at the retirement.
 	finalItems []slotItem
+	// servedPoint is the last entry in the phase reshard.Serving.
+	servedPoint replication.HistoryPoint
 }
 
 type slotItem struct {
@@ -64,6 +66,9 @@ func (p *process) checkOwnership(replica *replication.Replica) {
 		known.hasImported = true
 		p.ownership.changeCount++
 	}
+	if phase == reshard.Serving {
+		known.servedPoint = resharder.History.GetPosition()
+	}
 	if phase == previous {
 		return
 	}
@@ -73,8 +78,12 @@ func (p *process) checkOwnership(replica *replication.Replica) {
 		Failf("lost cutover: group %d, which was in the phase %d, lacks the cutover that its layout has", group.ID, previous)
 	case phase == reshard.Retired:
 		known.finalItems = listItems(p.Stores[group.ID].MemoryStore, group)
+		p.checkNotCancelled(group, resharder.GetLayout().ListSuccessors(group.ID)[0])
 	case previous == reshard.Importing:
 		p.checkActivation(group, resharder.GetLayout().FindStep(group.Step))
+		p.checkLineage(group, resharder)
+	case previous == reshard.Committed:
+		p.Counters["sources that resumed after a cancellation"]++
 	case phase == reshard.Serving:
 		p.Counters["aborted cutovers"]++
 	}
@@ -107,6 +116,26 @@ func (p *process) checkActivation(target *layout.Group, step layout.Step) {
 	p.Counters[fmt.Sprintf("activated %v groups", target.Kind)]++
 	if len(step.Sources) > 1 {
 		p.Counters["activated groups with several sources"]++
+	}
+}
+
+func (p *process) checkNotCancelled(source, successor *layout.Group) {
+	if known := &p.Simulation.Layout.Groups[successor.ID]; known.State == layout.DeletedGroup && !known.HasServed() {
+		Failf("lost cutover: group %d has retired, but its successor %d was cancelled", source.ID, successor.ID)
+	}
+}
+
+// checkLineage requires that a target proves the last position at which each earlier owner of its slots has served, and no other history.
+func (p *process) checkLineage(target *layout.Group, resharder *reshard.Resharder) {
+	for _, earlier := range resharder.GetLayout().Groups[:target.ID] {
+		if earlier.Kind != target.Kind || !earlier.HasServed() || !earlier.SharesSlots(target) || p.HasSeveralHistories {
+			continue
+		}
+		point := p.getGroupPhase(earlier.ID).servedPoint
+		other := replication.HistoryPoint{Index: point.Index, ID: point.ID + 1, Term: point.Term}
+		if !resharder.HasAncestorPoint(earlier.ID, point) || resharder.HasAncestorPoint(earlier.ID, other) {
+			Failf("wrong lineage: group %d has %+v, expected the point %+v of group %d", target.ID, resharder.GetLineage(), point, earlier.ID)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // maxGroupCount bounds the groups of a run with resizes, in all states.
@@ -26,7 +27,7 @@ type resizeState struct {
 	ownership  ownership
 }
 
-// RunWithResizes is Run with one to three resizes to random placements. The faults aim at their steps.
+// RunWithResizes is Run with one to three resizes to random placements. The faults aim at their steps. Some are cancelled.
 func RunWithResizes(seed uint64) Result {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := DrawConfig(random)
@@ -110,6 +111,14 @@ func (s *Simulation) StartResize(desired []layout.Group, retention time.Duration
 	s.observeTopology(committed)
 }
 
+// CancelResize asks the driver of the running step, if there is one, to cancel it. The step may finish first.
+func (s *Simulation) CancelResize() {
+	if steps, final := s.Layout.ListRemainingSteps(); len(steps) > 0 {
+		action := schema.Maintenance{Action: schema.CancelResize, Number: uint64(final.StepCount), Items: []byte("requested")}
+		s.callGroup(steps[0].Sources[0].ID, schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}, func(schema.Response) {})
+	}
+}
+
 // IsResizing reports whether the latest layout has an unfinished step.
 func (s *Simulation) IsResizing() bool { return s.latestGroups != nil && s.latestGroups.IsResizing() }
 
@@ -140,6 +149,7 @@ func (s *Simulation) countHostedGroups() (count int) {
 
 // injectResizeRounds starts most rounds at a change of a group's phase, so that requests and faults meet the cutovers.
 func (s *Simulation) injectResizeRounds(w *workload) {
+	isCancelled := s.DrawChance(30)
 	for round := 0; round < 3*s.roundCount && s.IsResizing(); round++ {
 		for range DrawElement(s.Random, 0, 1, 1, 2, 3) {
 			changeCount, deadline := s.ownership.changeCount, s.Now+DrawElement(s.Random, 300*time.Millisecond, 2*time.Second)
@@ -148,6 +158,9 @@ func (s *Simulation) injectResizeRounds(w *workload) {
 			}
 			if s.DrawChance(70) {
 				w.startRound()
+			}
+			if isCancelled && s.DrawChance(25) {
+				s.CancelResize()
 			}
 		}
 		s.injectRound(w)
@@ -214,7 +227,11 @@ func (s *Simulation) observeTopology(topology *layout.Topology) {
 	previous := s.Layout
 	s.latestGroups = s.latestGroups.Merge(topology)
 	s.Layout = s.latestGroups.GetLayout(previous)
-	s.Counters["cutovers"] += int(s.Layout.StepCount - previous.StepCount)
+	if s.Layout.StepCount > previous.StepCount && s.Layout.FindCancelCause() != "" {
+		s.Counters["cancelled resizes"]++
+	} else {
+		s.Counters["cutovers"] += int(s.Layout.StepCount - previous.StepCount)
+	}
 	for id, group := range s.Layout.Groups {
 		hadReplicas := id < len(previous.Groups) && previous.Groups[id].State.HasReplicas()
 		for _, member := range group.Members {

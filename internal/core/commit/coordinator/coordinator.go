@@ -86,6 +86,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	c.resharder = reshard.New(reshard.Options{
 		Layout: l, Group: group, Outbox: outbox, Random: random, Machine: reshardMachine{c}, Reads: reads, Gate: &c.gate, History: &c.state.History,
 	})
+	c.maintainer.Resharder = c.resharder
 	c.setLayout(c.resharder.GetLayout())
 	return c
 }

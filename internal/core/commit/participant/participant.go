@@ -118,6 +118,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	p.resharder = reshard.New(reshard.Options{
 		Layout: l, Group: group, Outbox: outbox, Random: random, Machine: reshardMachine{p}, Reads: reads, Gate: &p.gate, History: &p.state.History,
 	})
+	p.maintainer.Resharder = p.resharder
 	p.setLayout(p.resharder.GetLayout())
 	p.rules = p.payments
 	if group.Kind == layout.Inventory {

@@ -79,9 +79,9 @@ func (p reshardMachine) AdoptLayout(time.Time) {
 	previous := p.layout
 	p.setLayout(p.resharder.GetLayout())
 	isActivated := p.group.Step > previous.StepCount
+	p.stopChangeLog() // A source's step has ended, with or without a cutover.
 	switch {
 	case !p.resharder.GetPhase().HasPeers():
-		p.stopChangeLog()
 		// Their votes were Contended, and their coordinators will send no decision.
 		for _, coordinator := range slices.Sorted(maps.Keys(p.prepares.sources)) {
 			for _, pending := range p.prepares.sources[coordinator].listPending() {

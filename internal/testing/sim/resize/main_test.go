@@ -16,7 +16,7 @@ func TestRandomFaultsWithResizes(t *testing.T) {
 	counters := sim.RunSeedsWith(t, sim.RunWithResizes, *sim.FirstSeed, *seedCount, "-resize-seed-count")
 	for _, name := range []string{
 		"activated order groups", "activated inventory groups", "activated payment groups", "activated groups with several sources",
-		"aborted cutovers", "deleted groups", "damaged disks", "cursors that left a retired group",
+		"aborted cutovers", "deleted groups", "damaged disks", "cursors that left a retired group", "cancelled resizes",
 	} {
 		if *seedCount >= 40 && counters[name] == 0 {
 			t.Errorf("the seeds never reached %q", name)
