@@ -17,8 +17,8 @@ import (
 // maxEventFanOut bounds the groups that are read at once, and so the memory and discarded work of one page.
 const maxEventFanOut = 64
 
-// A cursor that is ahead of the node's layout waits for layoutTimeout.
-const layoutTimeout, layoutPollInterval = 200 * time.Millisecond, 5 * time.Millisecond
+// A request that is ahead of the node's layout waits for layoutTimeout.
+const layoutTimeout, layoutPollInterval = 800 * time.Millisecond, 5 * time.Millisecond
 
 // handleEvents serves a page of a partition. With a wait, it reads again whenever a group reports events in the partition.
 func (e *exchange) handleEvents() {
@@ -69,29 +69,39 @@ func (w *pageWriter) hasFinishedSegment() bool {
 	return slices.ContainsFunc(w.cursor.Positions, func(position []byte) bool { return bytes.Equal(position, schema.FeedEnd) })
 }
 
-// followSuccessors moves the cursor past the retired groups that it has finished. Another node can have learned of a cutover
-// a moment earlier, so it waits for a later layout. If it returns false, it has set a problem.
-func (w *pageWriter) followSuccessors() (isOK bool) {
-	for deadline := time.Now().Add(layoutTimeout); ; time.Sleep(layoutPollInterval) {
-		l, isKnown := w.server.getLayout(), true
-		for _, s := range w.cursor.Segments {
-			if int(s.Group) >= len(l.Groups) || !l.Groups[s.Group].HasServed() {
-				isKnown = false
-			} else if g := &l.Groups[s.Group]; g.Kind != layout.Order || s.Slots.First < g.FirstSlot || s.Slots.End > g.EndSlot {
-				w.failPage(schema.CursorInvalidated)
-				return false
-			}
-		}
-		if isKnown {
-			if w.cursor.FollowSuccessors(l); !w.hasFinishedSegment() {
-				return true
-			}
-		}
+// awaitLayout reports whether the node's layout satisfies condition in time. Another node, or this one's gateway, can have
+// learned of a cutover a moment earlier.
+func (e *exchange) awaitLayout(condition func(*layout.Layout) bool) (isSatisfied bool) {
+	for deadline := time.Now().Add(layoutTimeout); !condition(e.server.getLayout()); time.Sleep(layoutPollInterval) {
 		if time.Now().After(deadline) {
-			w.failPage(schema.Unavailable)
 			return false
 		}
 	}
+	return true
+}
+
+// followSuccessors moves the cursor past the retired groups that it has finished. If it returns false, it has set a problem.
+func (w *pageWriter) followSuccessors() (isOK bool) {
+	code := schema.OK
+	if !w.awaitLayout(func(l *layout.Layout) bool {
+		for _, s := range w.cursor.Segments {
+			if int(s.Group) >= len(l.Groups) || !l.Groups[s.Group].HasServed() {
+				return false
+			}
+			if g := &l.Groups[s.Group]; g.Kind != layout.Order || s.Slots.First < g.FirstSlot || s.Slots.End > g.EndSlot {
+				code = schema.CursorInvalidated
+				return true
+			}
+		}
+		w.cursor.FollowSuccessors(l)
+		return !w.hasFinishedSegment()
+	}) {
+		code = schema.Unavailable
+	}
+	if code != schema.OK {
+		w.failPage(code)
+	}
+	return code == schema.OK
 }
 
 // awaitEvents holds neither a core nor a page's memory. It returns false at waitEnd, and once the client or the server leaves.

@@ -139,29 +139,45 @@ func (w *pageWriter) finishPage(hasMore bool) {
 // or only the one that the parameter group names.
 func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) handler {
 	return handler{start: func(e *exchange) {
-		groups := e.server.getLayout().ListGroups(kind)
-		if len(e.request.Owner) > 0 {
-			groups = []*layout.Group{&e.server.getLayout().Groups[e.server.getLayout().FindGroup(kind, e.slot)]}
-		} else if name := e.query.Get("group"); e.query.Has("group") {
-			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == name })
-			if index < 0 {
-				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))
+		e.request.Operation = operation
+		for {
+			l := e.server.getLayout()
+			e.serveList(l, kind, appendItem)
+			// A first page that has met a cutover has no cursor to invalidate, so it starts again.
+			if e.outcome != render.Outcome(schema.CursorInvalidated) || e.query.Get("cursor") != "" || e.query.Has("group") {
 				return
 			}
-			groups = groups[index : index+1]
-		}
-		e.request.Operation = operation
-		if !e.bindTimeFilter() {
-			return
-		}
-		list := cursor.List{GroupCount: len(groups), PositionCount: 1}
-		for i := 0; i < len(groups) && len(e.request.Owner) == 0; i++ { // A customer's position is valid in any group.
-			list.StepNumber = max(list.StepNumber, groups[i].Step)
-		}
-		if w, isOK := e.startPage(list, appendItem); isOK {
-			w.walkGroups(groups)
+			if !e.awaitLayout(func(next *layout.Layout) bool { return next.StepCount > l.StepCount }) {
+				e.failCode(schema.Unavailable)
+				return
+			}
+			e.result, e.output = result{}, e.output[:0]
 		}
 	}}
+}
+
+func (e *exchange) serveList(l *layout.Layout, kind layout.Kind, appendItem render.AppendFunc) {
+	groups := l.ListGroups(kind)
+	if len(e.request.Owner) > 0 {
+		groups = []*layout.Group{&l.Groups[l.FindGroup(kind, e.slot)]}
+	} else if name := e.query.Get("group"); e.query.Has("group") {
+		index := slices.IndexFunc(l.Groups, func(group layout.Group) bool { return group.Name == name && group.Kind == kind && group.HasServed() })
+		if index < 0 {
+			e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))
+			return
+		}
+		groups = []*layout.Group{&l.Groups[index]} // The gateway invalidates the list of a retired one.
+	}
+	if !e.bindTimeFilter() {
+		return
+	}
+	list := cursor.List{GroupCount: len(groups), PositionCount: 1}
+	for i := 0; i < len(groups) && len(e.request.Owner) == 0; i++ { // A customer's position is valid in any group.
+		list.StepNumber = max(list.StepNumber, groups[i].Step)
+	}
+	if w, isOK := e.startPage(list, appendItem); isOK {
+		w.walkGroups(groups)
+	}
 }
 
 func (w *pageWriter) walkGroups(groups []*layout.Group) {

@@ -11,10 +11,15 @@ func (p *pendingCall) isCountUncertain(response schema.Response) bool {
 	if p.unrefusedCount < 2 || response.Code != schema.OK || !response.IsReplayed && !p.hasOverlappingCopies {
 		return false
 	}
-	if operation := p.getOperation(); operation != schema.CreateAccounts && operation != schema.CreateSKUs {
-		return false
-	}
-	var request schema.Request
 	reader := codec.NewReader(response.Body)
-	return request.Decode(p.call.Request) != nil || reader.ReadUint() != uint64(len(request.Rows))
+	return isCreation(p.getOperation()) && !p.call.hasRowCount(reader.ReadUint())
+}
+
+func isCreation(operation schema.Operation) bool {
+	return operation == schema.CreateAccounts || operation == schema.CreateSKUs
+}
+
+func (c *Call) hasRowCount(count uint64) bool {
+	var request schema.Request
+	return request.Decode(c.Request) == nil && count == uint64(len(request.Rows))
 }

@@ -214,13 +214,8 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
 	isShed := priority != admission.Urgent && g.getCredit(priority, submission.Calls[0].Group).ShedRequest(g.clock)
 	for i := range submission.Calls {
-		call, code := &submission.Calls[i], schema.OK
-		if int(call.Group) >= len(g.groups) || g.groups[call.Group].isRetired {
-			call.Group, code = g.selectGroup(call)
-		}
-		switch {
-		case code != schema.OK:
-			submission.refuseCall(call, code)
+		switch call := &submission.Calls[i]; {
+		case (int(call.Group) >= len(g.groups) || g.groups[call.Group].isRetired) && !g.routeCall(call, submission):
 		case g.isUnreachable(g.groups[call.Group]):
 			submission.refuseCall(call, schema.Unavailable)
 		case isShed || priority >= admission.Batch && g.groups[call.Group].flows[priority].credit.IsExhausted(0):

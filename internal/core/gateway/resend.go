@@ -144,6 +144,9 @@ func (g *Gateway) sweepCalls() {
 }
 
 func (g *Gateway) resendCall(id uint64, p *pendingCall) {
+	if g.groups[p.group].isRetired && g.moveCall(id, p) {
+		return
+	}
 	if p.isRelayed {
 		g.groups[p.group].relay.abandon(g.now, p.sentAt)
 	}

@@ -69,7 +69,8 @@ func (l *leader) flushDriver(now time.Time) (wakeAt time.Time) {
 	case l.phase == Serving && d.isDecided:
 		d.cutoverID, d.isDecided, d.retryAt = 0, false, now.Add(abortBackoff)
 	case d.cutoverID == 0:
-		if !now.Before(d.retryAt) && (d.cancelCause != "" && l.Machine.IsConfirmed() || l.canExport() && l.areTargetsCaughtUp(now)) {
+		isDue := d.cancelCause != "" && l.Machine.IsConfirmed() || l.canExport() && l.areTargetsCaughtUp(now)
+		if isDue && !now.Before(d.retryAt) && l.Machine.PrepareChange(now) {
 			l.startCutover(now)
 		}
 	}

@@ -76,6 +76,6 @@ func (l *leader) receivePayload(now time.Time, from message.Address, reader *cod
 	case l.isDriver():
 		l.receiveFromSource(kind, source, reader.ReadUint())
 	case source == l.step.Sources[0]:
-		l.receiveFromDriver(kind, reader)
+		l.receiveFromDriver(now, kind, reader)
 	}
 }

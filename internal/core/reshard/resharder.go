@@ -26,6 +26,9 @@ type Machine interface {
 	// Inherit takes the Inheritance.State of each source, before the AdoptLayout that activates a target.
 	Inherit(encoded []byte)
 
+	// PrepareChange is called on a leader until it allows the proposal of a freeze, or of a layout from another group's step.
+	PrepareChange(now time.Time) (isPrepared bool)
+
 	// These methods run on the leader of a source.
 
 	// IsConfirmed reports whether the group's disks are known not to be old copies.
@@ -198,7 +201,7 @@ func (r *Resharder) Flush(now time.Time) (wakeAt time.Time) {
 	if l == nil || r.phase == Lost {
 		return wakeAt
 	}
-	if r.phase != Retired && r.nodeLayout.StepCount > r.layout.StepCount {
+	if r.phase != Retired && r.nodeLayout.StepCount > max(r.layout.StepCount, l.proposedStepCount) && r.Machine.PrepareChange(now) {
 		l.proposeLayout(r.nodeLayout)
 	}
 	switch {

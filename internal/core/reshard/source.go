@@ -81,7 +81,7 @@ func (l *leader) exportPage(target *layout.Group, previous position, done func(*
 	})
 }
 
-func (l *leader) receiveFromDriver(kind messageKind, reader *codec.Reader) {
+func (l *leader) receiveFromDriver(now time.Time, kind messageKind, reader *codec.Reader) {
 	s := &l.source
 	if kind == retireRequest {
 		next, err := l.layout.DecodeGroups(reader.PeekRest())
@@ -91,7 +91,7 @@ func (l *leader) receiveFromDriver(kind messageKind, reader *codec.Reader) {
 		return
 	}
 	switch id := reader.ReadUint(); {
-	case kind == freezeRequest && id != 0 && id != s.freezingID && l.phase == Serving && l.canExport():
+	case kind == freezeRequest && id != 0 && id != s.freezingID && l.phase == Serving && l.canExport() && l.Machine.PrepareChange(now):
 		s.freezingID = id
 		l.proposeCutoverAction(freeze, id)
 	case kind == abortNotice && id == l.cutoverID:

@@ -120,7 +120,7 @@ func (p *process) checkActivation(target *layout.Group, step layout.Step) {
 }
 
 func (p *process) checkNotCancelled(source, successor *layout.Group) {
-	if known := &p.Simulation.Layout.Groups[successor.ID]; known.State == layout.DeletedGroup && !known.HasServed() {
+	if known := &p.Layout.Groups[successor.ID]; known.State == layout.DeletedGroup && !known.HasServed() {
 		Failf("lost cutover: group %d has retired, but its successor %d was cancelled", source.ID, successor.ID)
 	}
 }

@@ -79,7 +79,19 @@ func RunResizeScript(t *testing.T, script func(s *Scenario)) {
 
 // StartMove starts a resize that replaces source by one group on spares, and returns that group's ID.
 func (s *Scenario) StartMove(source layout.GroupID) (target layout.GroupID) {
-	var desired []layout.Group
+	s.StartResize(s.placeOnSpares(source), time.Hour)
+	return layout.GroupID(len(s.Layout.Groups) - 1)
+}
+
+// StartSplit is StartMove with two targets. source must be the only group of its kind, from the cluster file.
+func (s *Scenario) StartSplit(source layout.GroupID) {
+	desired := s.placeOnSpares(source)
+	upper := desired[source]
+	desired[source].EndSlot, upper.FirstSlot = layout.SlotCount/2, layout.SlotCount/2
+	s.StartResize(append(desired, upper), time.Hour)
+}
+
+func (s *Scenario) placeOnSpares(source layout.GroupID) (desired []layout.Group) {
 	for _, group := range s.Layout.ListActiveGroups() {
 		moved := *group
 		for i := 0; group.ID == source && i < layout.ReplicaCount; i++ {
@@ -87,8 +99,7 @@ func (s *Scenario) StartMove(source layout.GroupID) (target layout.GroupID) {
 		}
 		desired = append(desired, moved)
 	}
-	s.StartResize(desired, time.Hour)
-	return layout.GroupID(len(s.Layout.Groups) - 1)
+	return desired
 }
 
 // StartResize returns once the metadata group has committed the plan.

@@ -116,7 +116,7 @@ func (l *leader) ContinueVoting(voting *twophase.Attempt) {
 	a := getAttempt(voting)
 	switch t, result := a.transaction, a.SummarizeVotes(); {
 	case result == twophase.Incomplete:
-	case result == twophase.Accepted || result == twophase.Declined:
+	case (result == twophase.Accepted || result == twophase.Declined) && (a.Plan.Spec.IsKeyed() || !l.now.Before(l.termEnd.expiresAt)):
 		l.ConcludeAttempt(l.now, voting, a.Code)
 	case result == twophase.StageAccepted:
 		l.attempts.StartNextStage(l.now, voting)

@@ -54,6 +54,7 @@ type leader struct {
 	heartbeat    heartbeat
 	verification verification
 	drain        drain
+	termEnd      termEnd
 	// proposedEpoch is that of the last barrier proposed in this term.
 	proposedEpoch uint64
 

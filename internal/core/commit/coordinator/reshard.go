@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
@@ -32,6 +33,13 @@ type drain struct {
 	roundCount int
 	awaited    []awaitedBatch
 }
+
+// termEnd is a leader's wait for its decided creations. They have no key, so the end of its term would leave them with an
+// unknown outcome. No other creation is decided before expiresAt.
+type termEnd struct{ startedAt, expiresAt time.Time }
+
+// maxTermEndDelay bounds that wait, and then the time for the commit of the command that ends the term.
+const maxTermEndDelay = 200 * time.Millisecond
 
 // GetResharder is for the simulator's checks.
 func (c *Coordinator) GetResharder() *reshard.Resharder { return c.resharder }
@@ -89,6 +97,19 @@ func (c reshardMachine) IsConfirmed() bool {
 
 func (c reshardMachine) CanHandOver() bool {
 	return c.areSalesVerified && !c.state.NeedsSalvage && c.maintainer.CanHandOver()
+}
+
+func (c reshardMachine) PrepareChange(now time.Time) (isPrepared bool) {
+	l := c.leader
+	if l == nil {
+		return true
+	}
+	if now.After(l.termEnd.expiresAt) {
+		l.termEnd.startedAt = now
+	}
+	l.termEnd.expiresAt = now.Add(maxTermEndDelay)
+	return now.Sub(l.termEnd.startedAt) >= maxTermEndDelay ||
+		!slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.GetState() == scheduler.Decided })
 }
 
 func (c reshardMachine) Drain(now time.Time) (isDrained bool) {

@@ -127,6 +127,8 @@ func (p reshardMachine) CanHandOver() bool {
 	return (p.isStockVerified || p.group.Kind != layout.Inventory) && !p.state.NeedsSalvage && p.maintainer.CanHandOver()
 }
 
+func (reshardMachine) PrepareChange(time.Time) (isPrepared bool) { return true }
+
 // Drain ignores the prepares without a reservation. This leader has refused them, and no leader of a frozen group accepts one.
 func (p reshardMachine) Drain(time.Time) (isDrained bool) {
 	for _, s := range p.prepares.sources {

@@ -64,10 +64,9 @@ func TestResizeIsCancelledAfterRepeatedCutoverTimeouts(t *testing.T) {
 // Were it published earlier, a source on old disks could finish the cutover into groups that other nodes have deleted.
 func TestCancellationWaitsForItsWitness(t *testing.T) {
 	sim.RunResizeScript(t, func(s *sim.Scenario) {
-		target := s.StartMove(sim.PaymentGroup)
+		s.StartMove(sim.PaymentGroup)
 		s.Network.Intercept = func(m message.Message) bool { return sim.HasType(m, message.StreamReply) }
-		s.RunUntil("the start of the step", func() bool { return s.Layout.Groups[target].State == layout.ImportingGroup })
-		s.RunFor(time.Second)
+		awaitPhase(s, sim.PaymentGroup, reshard.Frozen)
 		s.CancelResize()
 		awaitPhase(s, sim.PaymentGroup, reshard.Committed)
 		s.RunFor(3 * time.Second)
