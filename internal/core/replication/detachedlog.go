@@ -77,7 +77,7 @@ func (g *raftGroup) tickDetachedLog() {
 		// A gap raises the term without an election. Only a later leader's entry shows that this log has given up writes.
 		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.state.Term)
 		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
-			d.minCheckpointIndex, g.log.state.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
+			d.minCheckpointIndex, g.log.state.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm, d.getCommittedBaseTerm()))
 	}
 }
 
@@ -89,16 +89,25 @@ func (d *detachedLog) getTermAfterCommittedBase() uint64 {
 	return d.stored.Entries[0].Term
 }
 
-// commitDetachedBase takes the commit of baseIndex from member's detached log, which continues in nextTerm. No other
-// disk may have stored that commit, and no leader is elected while the recovery waits for that log.
-func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHistoryID uint64) {
-	l := &g.log
+// getCommittedBaseTerm returns the term of the first entry's predecessor, or 0 unless that is the last committed entry.
+func (d *detachedLog) getCommittedBaseTerm() uint64 {
+	if d.stored.BaseIndex != d.stored.State.Commit {
+		return 0
+	}
+	return d.stored.State.CommitTerm
+}
+
+// commitDetachedBase takes the commit of base from member's detached log, which continues in nextTerm. No other disk
+// may have stored that commit, and no leader is elected while the recovery waits for that log. base.Term may be 0.
+func (g *raftGroup) commitDetachedBase(member int, base HistoryPoint, nextTerm uint64) {
+	l, baseIndex := &g.log, base.Index
 	if nextTerm == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.state.Commit {
 		return
 	}
 	// An entry of the same leader at either index shows that the logs agree up to baseIndex.
-	hasSamePrefix := l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex}) || l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex + 1})
-	if !hasSamePrefix || !g.hasCommittedPointOf(member) && !g.hasAppliedLeadership(baseHistoryID, nextTerm) {
+	hasSamePrefix := l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex}) || l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex + 1}) ||
+		base.Term != 0 && l.contains(raftlog.Position{Term: base.Term, Index: baseIndex})
+	if !hasSamePrefix || !g.hasCommittedPointOf(member) && !g.hasAppliedLeadership(base.ID, nextTerm) {
 		return
 	}
 	l.state.Commit = baseIndex
@@ -121,10 +130,11 @@ func (g *raftGroup) hasAppliedLeadership(historyID, term uint64) bool {
 
 func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	minIndex, term, nextTerm, baseHistoryID, logTerm := reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	base := HistoryPoint{Index: minIndex, ID: baseHistoryID, Term: reader.ReadUint()}
 	if reader.Err() != nil {
 		return
 	}
-	g.commitDetachedBase(member, minIndex, nextTerm, baseHistoryID)
+	g.commitDetachedBase(member, base, nextTerm)
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:

@@ -39,9 +39,7 @@ func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
 		return
 	}
 	if known.IsGivenUp() {
-		p.givenUpEpoch = *known
-	} else if g.host.syncedSequence >= p.epochSequence {
-		p.givenUpEpoch = 0
+		g.log.state.SupersededEpochs[member] = *known
 	}
 	*known, p.epochSequence, p.isEpochSaved, p.disk = epoch, g.host.sentSequence+1, false, peerDisk{}
 	if epoch.IsGivenUp() {
@@ -58,9 +56,9 @@ func (g *raftGroup) storePendingEpoch(member int) {
 	}
 	epochs := g.log.state.DiskEpochs
 	epochs[g.self] = 0 // It may be that of a recovery whose start the log lacks.
-	for other := range g.peers {
+	for other, givenUpEpoch := range g.log.state.SupersededEpochs {
 		// The next process would treat a saved return as one that the log has.
-		if givenUpEpoch := g.peers[other].givenUpEpoch; givenUpEpoch != 0 && !epochs[other].IsGivenUp() {
+		if givenUpEpoch != 0 && !epochs[other].IsGivenUp() {
 			epochs[other] = givenUpEpoch
 		}
 	}
@@ -75,9 +73,30 @@ func (g *raftGroup) mergeDiskEpochs(t *trailer) {
 	for member, epoch := range t.diskEpochs {
 		if member != g.self {
 			g.raiseDiskEpoch(member, epoch)
+			if layout.MemberSet(t.membersWithTarget).Contains(member) && epoch == g.log.state.DiskEpochs[member] {
+				g.observeTarget(member)
+			}
 		}
 	}
 	g.observeOwnEpoch(t, true)
+}
+
+// observeTarget ends the return of a member that was given up.
+func (g *raftGroup) observeTarget(member int) {
+	g.peers[member].disk.hasTarget = true
+	if superseded := &g.log.state.SupersededEpochs[member]; *superseded != 0 {
+		*superseded = 0
+		g.writeReplicaState()
+	}
+}
+
+func (g *raftGroup) findMembersWithTarget() (members layout.MemberSet) {
+	for member := range g.peers {
+		if g.peers[member].disk.hasTarget || member == g.self && g.node != nil {
+			members |= 1 << member
+		}
+	}
+	return members
 }
 
 // observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.

@@ -92,8 +92,6 @@ type peer struct {
 	voteEpoch               raftlog.DiskEpoch
 	// isEpochSaved means that the DiskEpochSaver has its disk epoch.
 	isEpochSaved bool
-	// givenUpEpoch is the epoch that its return has superseded. It is zero again at the first new epoch after the log has that return.
-	givenUpEpoch raftlog.DiskEpoch
 }
 
 // peerDisk is what is known of a member's log since its disk epoch last rose.
@@ -104,6 +102,8 @@ type peerDisk struct {
 	// last is the end of its log as of its last RecoveryRequest, and hasGivenUpTail the result of isGivenUpTail for it.
 	last           HistoryPoint
 	hasGivenUpTail bool
+	// hasTarget means that its recovery with that epoch has got a target, so enough logs have the epoch.
+	hasTarget bool
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }

@@ -65,7 +65,7 @@ func (g *raftGroup) alignLogWithCheckpoint() {
 
 func (g *raftGroup) writeRecord(record raftlog.Record) {
 	committed := g.getCommittedPoint()
-	g.log.state.Commit, g.log.state.HistoryID = committed.Index, committed.ID
+	g.log.state.Commit, g.log.state.HistoryID, g.log.state.CommitTerm = committed.Index, committed.ID, committed.Term
 	record.Group, record.State = g.ID, g.log.state
 	g.host.records = append(g.host.records, record)
 	g.storedCommit = committed.Index

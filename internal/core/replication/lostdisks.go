@@ -74,11 +74,11 @@ func (g *raftGroup) findGivenUpEpochs() (members layout.MemberSet) {
 	return members
 }
 
-// findReturningMembers returns the members that are given up, or were until their latest recovery began.
+// findReturningMembers returns the members that are given up, or were and have got no target since.
 func (g *raftGroup) findReturningMembers() layout.MemberSet {
 	members := g.findGivenUpEpochs()
-	for member := range g.peers {
-		if g.peers[member].givenUpEpoch != 0 {
+	for member, epoch := range g.log.state.SupersededEpochs {
+		if epoch != 0 {
 			members |= 1 << member
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // typicalTrailerSize is the capacity that a payload reserves for its trailer.
 const typicalTrailerSize = 80
 
-const trailerFieldCount = 6 + layout.ReplicaCount
+const trailerFieldCount = 7 + layout.ReplicaCount
 
 // trailer ends every payload between two members of a group, and is followed by its size in one byte.
 // It describes the sender's disk, so that admitMessage can keep out one that is stale or has another history.
@@ -19,11 +19,13 @@ type trailer struct {
 	diskEpochs [layout.ReplicaCount]raftlog.DiskEpoch
 	// See confirmation.go.
 	recoveryTerm, reconciledTerm, confirmedTerm uint64
+	// membersWithTarget is the layout.MemberSet of those whose recoveries with diskEpochs have got a target.
+	membersWithTarget uint64
 }
 
 func (t *trailer) listFields() [trailerFieldCount]*uint64 {
 	fields := [trailerFieldCount]*uint64{
-		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm,
+		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.membersWithTarget,
 	}
 	for member := range t.diskEpochs {
 		fields[trailerFieldCount-layout.ReplicaCount+member] = (*uint64)(&t.diskEpochs[member])
@@ -34,7 +36,7 @@ func (t *trailer) listFields() [trailerFieldCount]*uint64 {
 func (g *raftGroup) appendTrailer(payload []byte) []byte {
 	state, start := &g.log.state, len(payload)
 	t := trailer{
-		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm,
+		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, uint64(g.findMembersWithTarget()),
 	}
 	for _, field := range t.listFields() {
 		payload = codec.AppendUint(payload, *field)

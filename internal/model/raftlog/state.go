@@ -25,10 +25,12 @@ type RecoveryState struct {
 	FirstRecoveryTerm uint64
 	// ConfirmedTerm is the last term in which the group's disks were shown not to be old copies.
 	ConfirmedTerm uint64
-	// HistoryID is the group's history ID as of HardState.Commit, or 0.
-	HistoryID uint64
+	// HistoryID is the group's history ID as of HardState.Commit, and CommitTerm that entry's term. Either is 0 if unknown.
+	HistoryID, CommitTerm uint64
 	// DiskEpochs has, for each member, that of its latest known recovery.
 	DiskEpochs [layout.ReplicaCount]DiskEpoch
+	// SupersededEpochs has the given-up epoch of each member that has begun to return, until it is known to have got a target.
+	SupersededEpochs [layout.ReplicaCount]DiskEpoch
 	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven.
 	HasKnownLoss bool
 }

@@ -14,7 +14,7 @@ import (
 
 // docs/reference/file-formats.md describes the format.
 const (
-	formatVersion = 4
+	formatVersion = 5
 	segmentMagic  = "CKDB-WAL"
 	// preambleSize covers the magic, the version and their checksum. Every version keeps this layout.
 	preambleSize    = 16
@@ -94,6 +94,12 @@ func listLaterFields(state *raftlog.ReplicaState, retired *retiredFields, versio
 	}
 	if extensions := listExtensions(state, retired); version >= 4 {
 		fields = append(fields, extensions[:]...)
+	}
+	if version >= 5 {
+		fields = append(fields, &state.CommitTerm)
+		for member := range state.SupersededEpochs {
+			fields = append(fields, (*uint64)(&state.SupersededEpochs[member]))
+		}
 	}
 	return fields
 }
@@ -230,6 +236,9 @@ const (
 	// flagExtensions marks a record in which listExtensions follow the RecoveryTerm.
 	flagExtensions = 1 << 6
 	flagGivenUp    = 1 << 7
+	// flagCommitTerm and flagSupersededEpochs mark a record in which those fields follow the extensions.
+	flagCommitTerm       = 1 << 8
+	flagSupersededEpochs = 1 << 9
 )
 
 func encodeFlags(state raftlog.ReplicaState) uint64 {
@@ -258,14 +267,17 @@ func decodeReplicaState(term, vote, commit, flags uint64) raftlog.ReplicaState {
 
 // The fixed fields of a record and of an entry are at most this long.
 const (
-	maxRecordOverhead = (9 + extensionCount) * binary.MaxVarintLen64
+	maxRecordOverhead = (10 + extensionCount + layout.ReplicaCount) * binary.MaxVarintLen64
 	maxEntryOverhead  = 2 * binary.MaxVarintLen64
 )
 
 func appendRecord(buffer []byte, record *raftlog.Record) []byte {
-	flags, firstIndex := encodeFlags(record.State)|flagRecoveryTerm|flagExtensions, uint64(0)
+	flags, firstIndex := encodeFlags(record.State)|flagRecoveryTerm|flagExtensions|flagCommitTerm, uint64(0)
 	if record.IsReset {
 		flags |= flagReset
+	}
+	if record.State.SupersededEpochs != [layout.ReplicaCount]raftlog.DiskEpoch{} {
+		flags |= flagSupersededEpochs
 	}
 	if len(record.Entries) > 0 {
 		firstIndex = record.Entries[0].Index
@@ -278,6 +290,12 @@ func appendRecord(buffer []byte, record *raftlog.Record) []byte {
 	}
 	for _, field := range listExtensions(&record.State, new(retiredFields)) {
 		buffer = binary.AppendUvarint(buffer, *field)
+	}
+	buffer = binary.AppendUvarint(buffer, record.State.CommitTerm)
+	if flags&flagSupersededEpochs != 0 {
+		for _, epoch := range record.State.SupersededEpochs {
+			buffer = binary.AppendUvarint(buffer, uint64(epoch))
+		}
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, firstIndex), uint64(len(record.Entries)))
 	for i := range record.Entries {
@@ -311,6 +329,14 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 				*field = readField()
 			}
 			retired.convert(&record.State.RecoveryState)
+		}
+		if flags&flagCommitTerm != 0 {
+			record.State.CommitTerm = readField()
+		}
+		if flags&flagSupersededEpochs != 0 {
+			for member := range record.State.SupersededEpochs {
+				record.State.SupersededEpochs[member] = raftlog.DiskEpoch(readField())
+			}
 		}
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {

@@ -21,3 +21,6 @@ log knew that its start was committed, which led to the last part of the fix.
 exactly with a term that no other member has, or [before they can identify its leader](detached-log-beyond-other-logs.md), and no other member has stored the commit of the entry before (`TestDetachedLogOfNewTermNeedsTrustDiskAsExpected`).
 Seed 120059347, one of 100,000, ends in the same wait, there beside an empty and a corrupt disk.
 So does seed 7103251 at fe337473: a leader is elected and stores entry 9, and 0.3 ms later it and one voter lose their stores and their first log segments. No append of that term had arrived.
+
+**Later fix.** The detached log knew that its base was committed, but not that entry's term, so no member could tell whether it had the same entry. The history ID does not suffice:
+a term's first entry precedes its new ID. Log format 5 stores the term of the commit index, and the request carries it (`TestDetachedLogOfNewTermProvesCommitOfItsBase`).

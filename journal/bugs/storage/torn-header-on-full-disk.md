@@ -1,6 +1,6 @@
 # A torn segment header kept a full disk from starting
 
-**Found by** `TestReturnAfterUnstoredDecisionIsForgottenAsExpected`, after a change of timing.
+**Found by** `TestReturnAfterUnstoredDecisionIsNotForgotten`, after a change of timing.
 
 **Cause.** A full disk tore the header of a reused segment. After a reboot no mark said that the segment was released, so `Open` copied it aside for the operator, and failed with ENOSPC.
 

@@ -27,6 +27,10 @@ disks marked, the group equals one within the fault model and must elect a leade
 automatically would overwrite a disk with committed entries that its group lacks, so `status` asks for an empty disk
 (`TestLaggingLatestDiskThatReturnsFirstNeedsErasureAsExpected`).
 
+A later attempt let the others ignore a known loss on a disk that they and a quorum contradict, since they admit none of its messages. It took three lines, and the four served in that test.
+It was dropped, because a latest disk contradicts the old history only if it has *stored* a commit after the fork. In 1 of 18 runs of `TestLatestDisksThatReturnOneAtATimeKeepTheirWrites`, fewer than three had, so the
+wait stayed, and rightly: the old history would overwrite such a disk. The issue would have remained, and the runbook's procedure would have served at an unpredictable step.
+
 **Stored logs.** A disk on which the previous release had verified such a copy, without its peers' confirmation, opens as rolled back.
 
 **Not changed.** A loss that a peer has proven ends when all peers match again, as when the other database returns to the same copy

@@ -75,8 +75,15 @@ The first three were judged on paper. A full member saves the given-up epoch bes
 The cost: with two members given up and a third one full, the group waits for space, where their return used to make it serve.
 `TestReturnOfGivenUpMembersBesideFullDiskIsNotForgotten` fails without the fix.
 
-**Still open.** A member knows of a return only in memory, or from a given-up epoch in its log. If the full member never logged the decision and all reboot
-during the return, nobody knows (`TestReturnAfterUnstoredDecisionIsForgottenAsExpected`). The members would have to log the return with the epoch, which changes the log's format.
+At first a member knew of a return only in memory, or from a given-up epoch in its log. If the full member never logged the decision and all rebooted
+during the return, nobody knew. Log format 5 therefore stores the superseded epoch (`TestReturnAfterUnstoredDecisionIsNotForgotten`). It must also end:
+
+| It ends | Result |
+|---|---|
+| At the member's next epoch, as it did in memory | That is the reboot itself. |
+| Never | Each later recovery of that member waits for every full disk (`TestFinishedReturnNeedsNoLogOfFullDisk`). |
+| When the leader does not have it | The leader may never have known the decision. |
+| **When a trailer says that the member's recovery with that epoch has got a target** | Chosen. The member sets its bit and the leader relays it, for one byte per message. |
 
 ## Repeats
 

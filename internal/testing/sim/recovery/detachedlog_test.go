@@ -378,3 +378,26 @@ func TestTermGapWithoutEntriesAllowsCheckpoint(t *testing.T) {
 		s.RequireSold(checkpointedSaleCount + 1)
 	})
 }
+
+// Only the leader has stored the commit of its log's base, and only it has the first entry of its next term.
+func TestDetachedLogOfNewTermProvesCommitOfItsBase(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		members := commitWithoutInformingFollowers(s)
+		leader := members[0]
+		s.RunFor(100 * time.Millisecond) // The leader stores the commit.
+		s.RestartNodes(false, leader)    // An idle leader would append another entry in its present term.
+		baseIndex := leader.Process.Logs[sim.OrderGroup].LastIndex
+		s.HealFaults()
+		s.HoldMessages(func(m message.Message) bool {
+			if m.From.Node != leader.ID {
+				return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgPreVote) || sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgVote)
+			}
+			return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) || sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgHeartbeat)
+		})
+		s.RunUntil("the first entry of the next term", func() bool { return leader.Process.Logs[sim.OrderGroup].LastIndex > baseIndex })
+		detachLogOfLeader(s, members)
+		s.HealFaults()
+		s.ExecuteCheckouts("after", 1)
+		s.AwaitOutcome(s.Send(s.NewCheckout("committed", 1)), schema.Cancelled)
+	})
+}

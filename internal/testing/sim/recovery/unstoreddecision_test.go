@@ -6,12 +6,11 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-// The full disk never stores the decision, so after the reboot no member knows that the two were given up.
-func TestReturnAfterUnstoredDecisionIsForgottenAsExpected(t *testing.T) {
+// The full disk never stores the decision, so after the reboot only the other logs show that the two were given up.
+func TestReturnAfterUnstoredDecisionIsNotForgotten(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		s.ExecuteCheckouts("before", 1)
 		members := s.ListMembers(sim.OrderGroup)
@@ -28,33 +27,55 @@ func TestReturnAfterUnstoredDecisionIsForgottenAsExpected(t *testing.T) {
 		s.RunFor(time.Second)
 		s.RestartNodes(true, members...)
 		s.RunFor(10 * time.Second)
-		s.ExecuteCheckouts("after", 1)
+		delayed := s.Send(s.NewCheckout("delayed", 1))
+		s.RunFor(5 * time.Second)
+		sim.RequireEqual("whether a checkout was answered before a third log had the return", delayed.Answer != nil, false)
+		s.RequireWaitReason(sim.OrderGroup, recovery.UnstoredEpoch)
+
+		fullMember.Disk.SetFull(false)
+		s.RunFor(10 * time.Second)
+		s.AwaitOutcome(s.Send(delayed), schema.OK)
 		for _, n := range members {
 			n.StopProcess(true)
 		}
-		fullMember.Disk.SetFull(false)
 		s.RunFor(100 * time.Millisecond)
-		latestCopy := s.CopyRunningGroup(sim.OrderGroup)
 
-		s.Groups[sim.OrderGroup] = earlierCopy.History // The simulator would otherwise stop at the early verification.
 		for _, n := range oldMembers {
 			n.Disk.DiskImage = earlierCopy.Images[n]
 			n.StartProcess()
 		}
 		fullMember.StartProcess()
 		s.RunFor(10 * time.Second)
-		hasLeader := s.HasLeader(sim.OrderGroup)
-		if !hasLeader {
-			s.RequireWaitReason(sim.OrderGroup, recovery.MissingReports)
-		}
+		sim.RequireEqual("whether the old disks have elected a leader", s.HasLeader(sim.OrderGroup), false)
+		s.RequireWaitReason(sim.OrderGroup, recovery.MissingReports)
 		refused := s.Send(s.NewCheckout("refused", 1))
 		s.RunFor(5 * time.Second)
 		sim.RequireEqual("whether the old disks have answered a checkout", refused.Answer != nil, false)
 
-		s.RestoreGroups(latestCopy)
 		s.ClearFaultsAndWaitForRecovery()
 		s.AwaitOutcome(s.Send(refused), schema.OK)
 		s.RequireSold(3)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, hasLeader, "two old disks and a full one elected a leader without the last checkout")
+	})
+}
+
+// A return that stayed stored would make every later recovery of those members wait for a full disk.
+func TestFinishedReturnNeedsNoLogOfFullDisk(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		members := s.ListMembers(sim.OrderGroup)
+		namedMembers, fullMembers := members[:2], members[3:]
+		for _, n := range namedMembers {
+			n.StopProcess(true)
+		}
+		s.RunRecoverQuorum(time.Second, namedMembers...)
+		s.ExecuteCheckouts("before", 1)
+		s.ClearFaultsAndWaitForRecovery()
+		s.RunFor(time.Second)
+		for _, n := range fullMembers {
+			n.FillDisk(sim.Forever)
+		}
+		s.RestartNodes(false, fullMembers...)
+		s.RestartNodes(true, namedMembers...)
+		s.RunFor(5 * time.Second)
+		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
 	})
 }
