@@ -86,7 +86,7 @@ func TestClusterWithAcceptedLossOpensOnlyForReadsBackupAndSalvage(t *testing.T) 
 				requireCommandError(t, c, "checkoutdb salvage --from", "restore", "--from", backupDirectory)
 			})
 			dumps, _ := dumpFixture(t, directory)
-			runSalvage(t, dumps...).restore(t, func(s shop) {
+			runSalvage(t, requireUnverifiedTransfers(t, dumps)...).restore(t, func(s shop) {
 				s.requireTotals(6, salvagedBalance)
 				if _, err := s.Checkout(s.t.Context(), newCardCheckout("reuse", 1, "auth-1")); !errors.Is(err, client.AuthorizationUsed) {
 					s.t.Errorf("another checkout with auth-1 got the error %v, expected %s", err, client.AuthorizationUsed)
@@ -122,7 +122,7 @@ func TestClusterWithUnrecordedLossOfStockSellsNothingUntilSalvage(t *testing.T) 
 				requireNoSaleOfExcess(t, c)
 			})
 			dumps, _ := dumpFixture(t, directory)
-			runSalvage(t, dumps...).restore(t, func(s shop) {
+			runSalvage(t, append(dumps, "--accept-unverified-transfers")...).restore(t, func(s shop) {
 				s.requireTotals(7, 700)
 				s.buy("salvaged", 7, "")
 			})

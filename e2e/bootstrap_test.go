@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -159,10 +159,33 @@ func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneOriginalDisk(t *testi
 func startWithStaleDirectory(t *testing.T) *bootstrapCluster {
 	c := startEmptyNodes(t)
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...)) // Marks of empty logs are no evidence.
+	restoreFiles := c.copyBootstrapFiles()
 	c.requireOutput("Created")
 	c.RequireNoError(c.createAccount())
-	c.RequireNoError(c.GetConfig().SaveBootstrapRecord(config.BootstrapRecord{State: config.BootstrapNew}))
+	restoreFiles()
 	return c
+}
+
+// copyBootstrapFiles returns a function that puts copies of the present files in their place, with their modification times.
+func (c *bootstrapCluster) copyBootstrapFiles() (restoreFiles func()) {
+	copyFiles := func(arguments ...string) {
+		_, err := clustertest.RunProgram(c.t.Context(), "", "cp", append([]string{"-a", "--remove-destination"}, arguments...)...)
+		c.RequireNoError(err)
+	}
+	directory := c.t.TempDir()
+	copyFiles(c.GetConfig().GetBootstrapPath(), c.GetConfig().GetPermitPath(), directory)
+	return func() { copyFiles(directory+"/.", c.GetConfigDirectory()) }
+}
+
+// requireDiskCode returns the code in the refusal of a bootstrap with arguments.
+func (c *bootstrapCluster) requireDiskCode(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.RunCommand(append([]string{"bootstrap"}, arguments...)...)
+	match := regexp.MustCompile(`--confirm-disks ([0-9a-f]{12})\s*$`).FindStringSubmatch(fmt.Sprint(err))
+	if match == nil {
+		c.t.Fatalf("bootstrap returned %v and %q, expected a refusal with a code", err, output)
+	}
+	return match[1]
 }
 
 func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneHighWaterMark(t *testing.T) {
@@ -181,16 +204,29 @@ func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneHighWaterMark(t *test
 	c.requireAccount()
 }
 
-// Every disk, every machine's memory and the directory then equal those of a first start.
-func TestStaleDirectoryBootstrapsRebootedEmptyMachinesAsExpected(t *testing.T) {
+// Every disk, every machine's memory and the content of every file then equal those of a first start.
+func TestStaleDirectoryBootstrapsNoRebootedEmptyMachines(t *testing.T) {
 	c := startWithStaleDirectory(t)
 	c.swapDisks(c.ListNodes()...)
-	output, err := c.RunCommand("bootstrap")
-	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil && strings.Contains(output, "Created"), "bootstrap has created a second cluster")
-	c.requireStatusCode(http.StatusNotFound, c.callNode("order-1", http.MethodGet, "/v1/customers/ann/account", nil, nil))
+	c.requireDiskCode()
+	c.requireEmptyGroups(c.ListNodes()...)
 
 	c.swapDisks(c.ListNodes()...)
 	c.requireAccount()
+}
+
+func TestConfirmationInCopiedDirectoryCoversOnlyItsDisks(t *testing.T) {
+	c := startEmptyNodes(t)
+	restoreFiles := c.copyBootstrapFiles()
+	restoreFiles()
+	code := c.requireDiskCode()
+	c.RequireCommand("bootstrap", "--confirm-disks", code)
+	c.RequireNoError(c.createAccount())
+
+	restoreFiles()
+	c.swapDisks(c.ListNodes()...)
+	c.requireDiskCode("--confirm-disks", code)
+	c.requireEmptyGroups(c.ListNodes()...)
 }
 
 func TestBootstrapFailsAtNodesOfAnotherCluster(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +69,14 @@ func requireSalvagedHistory(t *testing.T, result *salvaged, directory string) {
 	})
 }
 
+// requireUnverifiedTransfers returns sources with the flag without which salvage must refuse them.
+func requireUnverifiedTransfers(t *testing.T, sources []string) []string {
+	t.Helper()
+	const flag = "--accept-unverified-transfers"
+	requireSalvageError(t, flag, sources...)
+	return append(slices.Clone(sources), flag)
+}
+
 // The fixtures' clusters were killed with undecided prepares and undelivered decisions.
 func TestSalvageOfDisksOfEarlierReleases(t *testing.T) {
 	t.Parallel()
@@ -77,6 +86,9 @@ func TestSalvageOfDisksOfEarlierReleases(t *testing.T) {
 			dumps, output := dumpFixture(t, directory)
 			if strings.Contains(output, "damage") {
 				t.Errorf("dump reports damage:\n%s", output)
+			}
+			if name != "release-3" { // Their participants stored no position of their transfers.
+				dumps = requireUnverifiedTransfers(t, dumps)
 			}
 			result := runSalvage(t, dumps...)
 			for _, c := range result.Corrections {
@@ -183,7 +195,7 @@ func TestSalvageRepairsLossesThatEarlierReleasesAccepted(t *testing.T) {
 			})
 			for sourceName, paths := range sources {
 				t.Run(sourceName, func(t *testing.T) {
-					result := runSalvage(t, paths...)
+					result := runSalvage(t, requireUnverifiedTransfers(t, paths)...)
 					result.requireListed(t, expected.deposit, "lost-deposit")
 					result.restore(t, func(s shop) {
 						s.requireTotals(6, expected.balance)

@@ -90,6 +90,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Empty, old and corrupt disks](decisions/recovery/disk-verification.md)
 - [Only `bootstrap` creates groups, and only on disks that it has recorded](decisions/recovery/explicit-bootstrap.md)
 - [trust-disk hid a rollback of the other database](decisions/recovery/explicit-consent.md) (superseded)
+- [A second look at four wrong answers that had no fix](decisions/recovery/four-remaining-wrong-answers.md)
 - [One abandoned disk overwrote four current ones](decisions/recovery/history-chain.md)
 - [No group serves after a known loss](decisions/recovery/no-accepted-losses.md)
 - [Disks that are known to be old never elect a leader](decisions/recovery/old-copies-are-refused.md)

@@ -75,6 +75,7 @@ func (c *pruneBackupsCommand) Run() error {
 type restoreCommand struct {
 	maintenanceFlags
 	backupDirectoryFlag
+	confirmDisksFlag
 	Point  string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
 	Retire string `placeholder:"OLD_DIR" help:"Configuration directory of the backup's cluster, if that still runs. It must have had no write since the backup, and ends for good before the new one serves."`
 }
@@ -86,7 +87,7 @@ func (*restoreCommand) Help() string {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	options := backup.RestoreOptions{Path: c.From, PointID: c.Point, OnWait: printWaitCause}
+	options := backup.RestoreOptions{Path: c.From, PointID: c.Point, ConfirmedDisks: c.ConfirmDisks, OnWait: printWaitCause}
 	if c.Retire != "" {
 		var err error
 		if options.Predecessor, err = backup.OpenCluster(c.Retire); err != nil {

@@ -10,8 +10,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
+type confirmDisksFlag struct {
+	ConfirmDisks string `placeholder:"CODE" help:"In a copy of the output of init: confirms that the cluster has never served. The command's refusal has the code."`
+}
+
 type bootstrapCommand struct {
 	configFlag
+	confirmDisksFlag
 	JSON bool `help:"Print the result as JSON."`
 }
 
@@ -27,7 +32,7 @@ func (c *bootstrapCommand) Run(ctx context.Context) error {
 		return err
 	}
 	isCreated := false
-	if err := bootstrap.Run(ctx, client, bootstrap.Options{OnWait: printWaitCause, OnCreation: func() { isCreated = true }}); err != nil {
+	if err := bootstrap.Run(ctx, client, bootstrap.Options{ConfirmedDisks: c.ConfirmDisks, OnWait: printWaitCause, OnCreation: func() { isCreated = true }}); err != nil {
 		return err
 	}
 	for _, node := range client.CollectStatus(ctx).Nodes {
@@ -41,7 +46,7 @@ func (c *bootstrapCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		return printJSON(map[string]bool{"created": isCreated})
 	case isCreated:
-		fmt.Printf("Created %d groups. Keep %s, and update every copy of that directory.\n", len(client.Config.Layout.Groups), client.Config.GetBootstrapPath())
+		fmt.Printf("Created %d groups. Back up %s.\n", len(client.Config.Layout.Groups), client.Config.Directory)
 	default:
 		fmt.Println("The cluster is already bootstrapped; its nodes are unchanged.")
 	}

@@ -40,6 +40,8 @@ type salvageCommand struct {
 	Missing []string `placeholder:"NAME" help:"Members whose disks are gone. Writes that only they had are lost."`
 	Prefer  []string `sep:"none" placeholder:"DUMP_OR_BACKUP" help:"A source whose history wins where a group has two. Repeat the flag for several."`
 	JSON    bool     `name:"json" help:"Print the report as JSON."`
+
+	AcceptUnverifiedTransfers bool `help:"Continue although the sources do not prove each deposit, withdrawal and adjustment of an earlier release."`
 }
 
 func (*salvageCommand) Help() string {
@@ -50,6 +52,7 @@ func (*salvageCommand) Help() string {
 func (c *salvageCommand) Run(ctx context.Context) error {
 	report, err := salvage.Run(ctx, salvage.Options{
 		Sources: append(c.From, c.More...), OutputDirectory: c.Out, MissingNodes: c.Missing, PreferredSources: c.Prefer,
+		AcceptsUnverifiedTransfers: c.AcceptUnverifiedTransfers,
 	})
 	if err != nil {
 		return err

@@ -9,12 +9,16 @@ import (
 	"slices"
 
 	"github.com/BurntSushi/toml"
+	"golang.org/x/sys/unix"
 )
 
 const (
 	bootstrapFileName   = "bootstrap.toml"
-	bootstrapFileHeader = "# Written by init, bootstrap and restore. Do not edit it, or replace it by an earlier copy:\n" +
+	bootstrapFileHeader = "# Written by init, bootstrap and restore. Do not edit it:\n" +
 		"# it keeps them from forming a second, empty cluster when the nodes start without their disks.\n"
+	// permitFileName authorizes one bootstrap by its inode and ctime, which no copy or backup can reproduce.
+	permitFileName = "bootstrap.permit"
+	permitContent  = "This file authorizes one bootstrap. Its copies do not.\n"
 )
 
 // BootstrapState says on which disks the groups may be created.
@@ -22,7 +26,7 @@ type BootstrapState string
 
 // The states follow each other in this order.
 const (
-	// BootstrapNew allows any disks, if all are empty.
+	// BootstrapNew allows any disks, if all are empty and the directory has its permit.
 	BootstrapNew BootstrapState = "new"
 	// BootstrapStarted allows the disks in BootstrapRecord.DiskIDs.
 	BootstrapStarted BootstrapState = "started"
@@ -36,6 +40,8 @@ const (
 type BootstrapRecord struct {
 	ClusterID string         `toml:"cluster_id"`
 	State     BootstrapState `toml:"state"`
+	// PermitID identifies the permit that Create has written.
+	PermitID string `toml:"permit_id,omitempty"`
 	// IsForRestore means that the groups serve nothing until a restore has finished.
 	IsForRestore bool `toml:"for_restore"`
 	// PredecessorID is the cluster_id that the restore must retire first, if any.
@@ -68,8 +74,42 @@ func (c *Config) LoadBootstrapRecord() (record BootstrapRecord, err error) {
 	return record, nil
 }
 
-// SaveBootstrapRecord replaces the record atomically and durably.
+// GetPermitPath returns the path of the file that authorizes the bootstrap.
+func (c *Config) GetPermitPath() string { return filepath.Join(c.Directory, permitFileName) }
+
+func (c *Config) getPermitID() (string, error) {
+	var status unix.Stat_t
+	if err := unix.Lstat(c.GetPermitPath(), &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", c.GetPermitPath(), err)
+	}
+	return fmt.Sprintf("%d-%d", status.Ino, status.Ctim.Nano()), nil
+}
+
+// HasPermit reports whether this is the directory that Create has written, and no bootstrap has started from it.
+func (c *Config) HasPermit(record BootstrapRecord) bool {
+	id, err := c.getPermitID()
+	return err == nil && id == record.PermitID
+}
+
+func (c *Config) authorizeBootstrap() error {
+	if err := writeFile(c.GetPermitPath(), []byte(permitContent), publicFileMode); err != nil {
+		return err
+	}
+	id, err := c.getPermitID()
+	if err != nil {
+		return err
+	}
+	return c.SaveBootstrapRecord(BootstrapRecord{State: BootstrapNew, PermitID: id})
+}
+
+// SaveBootstrapRecord replaces the record atomically and durably. Any state after BootstrapNew first consumes the permit.
 func (c *Config) SaveBootstrapRecord(record BootstrapRecord) error {
+	if record.State != BootstrapNew {
+		if err := removeFile(c.GetPermitPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		record.PermitID = ""
+	}
 	record.ClusterID = c.ClusterID
 	content := bytes.NewBufferString(bootstrapFileHeader)
 	encoder := toml.NewEncoder(content)

@@ -72,7 +72,7 @@ func Create(directory string, topology Topology) (*Config, error) {
 			return nil, err
 		}
 	}
-	if err := config.SaveBootstrapRecord(BootstrapRecord{State: BootstrapNew}); err != nil {
+	if err := config.authorizeBootstrap(); err != nil {
 		return nil, err
 	}
 	// The cluster file is last, so its presence means that the directory is complete.
@@ -81,7 +81,7 @@ func Create(directory string, topology Topology) (*Config, error) {
 
 // listCreatedPaths returns the files that Create writes.
 func (c *Config) listCreatedPaths() []string {
-	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile), c.GetBootstrapPath(), c.GetTrustBundlePath())
+	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile), c.GetBootstrapPath(), c.GetPermitPath(), c.GetTrustBundlePath())
 	for _, role := range tokenRoles {
 		paths = append(paths, c.getTokenPath(role))
 	}

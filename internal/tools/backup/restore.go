@@ -18,6 +18,8 @@ type RestoreOptions struct {
 	Path, PointID string
 	// Predecessor, unless it is nil, is the cluster that the point is of. It is retired before the new one serves.
 	Predecessor *Cluster
+	// ConfirmedDisks is that of bootstrap.Options.
+	ConfirmedDisks string
 	// OnWait, unless it is nil, receives the cause of a long wait for the new cluster's nodes.
 	OnWait func(cause error)
 }
@@ -66,7 +68,8 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 			return nil, err
 		}
 	}
-	if err := bootstrap.Run(ctx, c.client, bootstrap.Options{IsForRestore: true, PredecessorID: r.getPredecessorID(), OnWait: options.OnWait}); err != nil {
+	creation := bootstrap.Options{IsForRestore: true, PredecessorID: r.getPredecessorID(), ConfirmedDisks: options.ConfirmedDisks, OnWait: options.OnWait}
+	if err := bootstrap.Run(ctx, c.client, creation); err != nil {
 		return nil, err
 	}
 	if err := r.runSteps(ctx); err != nil {

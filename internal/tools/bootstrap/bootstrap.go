@@ -1,4 +1,4 @@
-// Package bootstrap creates the groups of a new cluster, at most once per configuration directory.
+// Package bootstrap creates the groups of a new cluster, at most once per configuration directory and its copies.
 //
 // It records the IDs of the empty disks before it creates anything, and nodes refuse a request for another disk. So it
 // can be interrupted and repeated at any step, and never takes the replacements of lost disks for a new cluster.
@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -26,6 +28,8 @@ type Options struct {
 	IsForRestore bool
 	// PredecessorID is the cluster_id that the restore must retire first, if any.
 	PredecessorID string
+	// ConfirmedDisks stands in for a missing permit, if it is the code of the nodes' present disks.
+	ConfirmedDisks string
 	// OnWait, unless it is nil, receives the cause of a long wait every few seconds.
 	OnWait func(cause error)
 	// OnCreation, unless it is nil, is called once if Run has groups to create, or an interrupted bootstrap to finish.
@@ -122,7 +126,25 @@ func (r *runner) recordDisks(ctx context.Context) error {
 	for _, node := range disks.listEmptyNodes() {
 		r.record.DiskIDs[node.Name] = disks.statuses[node.ID].DiskID
 	}
+	if err := r.checkAuthorization(); err != nil {
+		return refusal{err}
+	}
 	return r.saveState(config.BootstrapStarted)
+}
+
+// checkAuthorization takes the operator's word in a copy of the directory, which cannot know whether another one has been used.
+// The code is of these disks alone, so automation that repeats the command cannot confirm their replacements.
+func (r *runner) checkAuthorization() error {
+	code := fmt.Sprintf("%012x", xxh3.HashString(fmt.Sprint(r.record.DiskIDs))>>16) // fmt sorts the keys.
+	if r.ConfirmedDisks == code || r.ConfirmedDisks == "" && r.client.Config.HasPermit(r.record) {
+		return nil
+	}
+	cause := r.client.Config.GetPermitPath() + " is missing, changed or a copy"
+	if r.ConfirmedDisks != "" {
+		cause = fmt.Sprintf("the code %q is not that of the nodes' disks", r.ConfirmedDisks)
+	}
+	return fmt.Errorf("refusing to create groups: %s, so the cluster may have been bootstrapped on other disks. Run the command with the "+
+		"directory that init wrote. Or, if this cluster has never served, delete the permit there and add --confirm-disks %s", cause, code)
 }
 
 // createGroups finishes once no replica is empty. A disk that has replaced a recorded one joins its groups by itself.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -17,6 +16,7 @@ type merger struct {
 	input, sorted *sorter
 	corrections   *correctionWriter
 	differences   differences
+	assumptions   assumptions
 	report        Report
 	// spans are the groups of the result, by kind and slot.
 	spans []schema.GroupSpan
@@ -42,6 +42,7 @@ type merger struct {
 // mergeCopies returns a nil report, without an error, if it must be repeated with what it has found.
 func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (report *Report, err error) {
 	m := &merger{salvageRun: r, differences: differences{}, chargeRanges: chargeRanges{}, skus: map[string]*ledger{}, now: time.Now()}
+	m.assumptions.keylessCopies = map[*groupCopy]bool{}
 	m.spans = slices.SortedFunc(slices.Values(r.reference.listSpans()), func(a, b schema.GroupSpan) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.FirstSlot, b.FirstSlot))
 	})
@@ -74,6 +75,9 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 	if r.knownChargeRanges == nil && (m.hasInferredPayment && m.chargeRanges.hasLoss() || m.hasExplainedShortfall) {
 		r.knownChargeRanges, r.isOrderKnownLost = m.chargeRanges, m.corrections.counts[ChargeVoided] > 0
 		return nil, nil
+	}
+	if err := m.checkAssumptions(); err != nil {
+		return nil, err
 	}
 	m.releaseUncoveredHolds()
 	m.finishSKUs()
@@ -126,10 +130,6 @@ func (m *merger) describeSources() {
 		losses = append(losses, c.replica.Losses...)
 		if m.restoredTerm > 0 && !hasAncestor && (c.replica.RestoredTerm == 0 || c.replica.IsRestoring) {
 			add(MissingRestore, "%s in %s lacks some or all of the backup that the cluster was restored from; add that backup with --from", c.span.Name, c.source.name)
-		}
-		if c.span.Kind != layout.Order && hasUnrecordedTransfers(c) {
-			add(EarlierRelease, "%s in %s has deposits, withdrawals or adjustments of an earlier release without their records; "+
-				"if an order group has lost one, its amount is kept, and a retry of its key applies it again", c.span.Name, c.source.name)
 		}
 	}
 	for i, loss := range losses {

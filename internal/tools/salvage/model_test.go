@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -409,11 +410,12 @@ func (h *history) writeBackup(t *testing.T, writeCount int, losses ...schema.Acc
 
 // result is the content of a salvaged backup.
 type result struct {
-	path        string
-	manifest    *backupfile.Manifest
-	items       map[layout.Kind]map[schema.Section][][]byte
-	rows        map[string]schema.Row
-	corrections map[Kind][]Correction
+	path         string
+	manifest     *backupfile.Manifest
+	items        map[layout.Kind]map[schema.Section][][]byte
+	rows         map[string]schema.Row
+	corrections  map[Kind][]Correction
+	needsConsent bool
 }
 
 func runSalvage(t *testing.T, options Options) (*result, error) {
@@ -453,9 +455,15 @@ func runSalvage(t *testing.T, options Options) (*result, error) {
 	return r, nil
 }
 
+// requireSalvage accepts unverified transfers after a refusal.
 func requireSalvage(t *testing.T, sources ...string) *result {
 	t.Helper()
 	r, err := runSalvage(t, Options{Sources: sources})
+	if err != nil && strings.Contains(err.Error(), "--accept-unverified-transfers") {
+		r, err = runSalvage(t, Options{Sources: sources, AcceptsUnverifiedTransfers: true})
+		requireNoError(t, err)
+		r.needsConsent = true
+	}
 	requireNoError(t, err)
 	return r
 }

@@ -332,6 +332,9 @@ func TestRandomHistoriesWithRandomCuts(t *testing.T) {
 			random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 			r, e := requireSalvage(t, sources...), computeExpectation(h, surviving)
 			e.checkItems(t, r, e.checkRows(t, h, r))
+			if r.needsConsent && legacyCount == 0 {
+				t.Errorf("salvage refused sources without data of an earlier release: %v", r.corrections)
+			}
 			for _, kind := range []Kind{UnidentifiedSupply, UnverifiedTransfer, ReusedAuthorization} {
 				if len(r.corrections[kind]) > 0 {
 					t.Errorf("the report has %v", r.corrections[kind])

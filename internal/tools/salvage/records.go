@@ -17,6 +17,7 @@ func (s *slotMerge) reconcile() {
 	s.linkHolds()
 	s.deriveFromRecords()
 	s.finishSlotRows()
+	s.findKeylessCopies()
 }
 
 func (s *slotMerge) compareCopies() {

@@ -25,7 +25,7 @@ const (
 	MissingRestore  Kind = "missing_restore"
 	AcceptedLoss    Kind = "accepted_loss"
 	RejectedHistory Kind = "rejected_history"
-	// EarlierRelease is a participant that has transfers without their records.
+	// EarlierRelease is a participant that may have transfers whose records no source has.
 	EarlierRelease Kind = "earlier_release"
 )
 

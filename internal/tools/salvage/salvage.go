@@ -23,6 +23,8 @@ type Options struct {
 	MissingNodes []string
 	// PreferredSources are the elements of Sources that win where a group has two histories.
 	PreferredSources []string
+	// AcceptsUnverifiedTransfers allows a result that the sources do not prove; see assumptions.go.
+	AcceptsUnverifiedTransfers bool
 	// sortBufferSize is 0 outside tests.
 	sortBufferSize int
 }

@@ -36,12 +36,12 @@ func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall in
 			s.hasExplainedShortfall = true
 			for _, lost := range assumed[start:end] {
 				l.supplyChange += s.getSupplyChange(lost)
-				s.corrections.add(TransferApplied, s.newCorrection(lost), "the row lacked %s, judging by its total, which is %+d from its records", s.describeRecord(lost), -shortfall)
+				s.addAssumption(TransferApplied, s.newCorrection(lost), "the row lacked %s, judging by its total, which is %+d from its records", s.describeRecord(lost), -shortfall)
 			}
 			return true
 		}
 	}
-	s.corrections.add(UnidentifiedSupply, l.newCorrection(-shortfall),
+	s.addAssumption(UnidentifiedSupply, l.newCorrection(-shortfall),
 		"%s includes %+d that no record explains, and keeps it; if that is a write which an order group has lost, its retry applies it again", l.describe(), -shortfall)
 	return false
 }
@@ -56,18 +56,23 @@ func (s *slotMerge) canEndLoss(c *groupCopy, a *attempt, later []*attempt) bool 
 	return charges.firstLost != 0 || s.hasAllRecordsOf(c)
 }
 
-// hasAllRecordsOf reports whether the slot's records have every commit of the participant's copy c, as far as any source shows.
-func (s *slotMerge) hasAllRecordsOf(c *groupCopy) bool {
-	stream, losses := s.findStream(c), c.source.losses
-	if stream != nil {
+// hasAcceptedLoss reports whether the participant's copy c has the record of a loss in this slot.
+func (s *slotMerge) hasAcceptedLoss(c *groupCopy) bool {
+	losses := c.source.losses
+	if stream := s.findStream(c); stream != nil {
 		losses = slices.Concat(stream.Losses, s.restoredLosses)
 	}
-	isOfSlot := func(loss schema.AcceptedLoss) bool {
+	return slices.ContainsFunc(losses, func(loss schema.AcceptedLoss) bool {
 		return loss.Participant.Kind == c.span.Kind && loss.ContainsSlot(s.slot)
-	}
-	if s.isOrderKnownLost || slices.ContainsFunc(losses, isOfSlot) {
+	})
+}
+
+// hasAllRecordsOf reports whether the slot's records have every commit of the participant's copy c, as far as any source shows.
+func (s *slotMerge) hasAllRecordsOf(c *groupCopy) bool {
+	if s.isOrderKnownLost || s.hasAcceptedLoss(c) {
 		return false
 	}
+	stream := s.findStream(c)
 	return slices.ContainsFunc(s.copiesByKind[layout.Order], func(orders *groupCopy) bool {
 		switch {
 		case orders.isRejected || orders.lacksItemsOf(schema.RecordSection):

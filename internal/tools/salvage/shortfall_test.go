@@ -118,15 +118,30 @@ func TestUnrecordedLossOfDepositLooksLikeLowerInitialBalanceAsExpected(t *testin
 }
 
 // Earlier releases sent a participant only the amount, so the key was in the order group alone.
-func TestEarlierDepositThatOrderGroupLostHasNoKeyAsExpected(t *testing.T) {
-	h := newShop()
-	orders := h.dumpKinds(t, nil, layout.Order, layout.Inventory)
-	h.transfer(schema.Deposit, "alice", "lost", 7).isLegacy = true
-	r := requireSalvage(t, orders, h.dumpKinds(t, nil, layout.Payment))
-	r.requireQuantities(t, 100, 57)
-	if len(r.corrections[EarlierRelease]) == 0 {
-		t.Errorf("the report has %v, expected %s", r.corrections, EarlierRelease)
+func TestEarlierDepositThatOrderGroupLostIsRefused(t *testing.T) {
+	for name, edit := range map[string]func(*groupState, *dump.Group){"third release": nil, "second release": forgetPositions} {
+		t.Run(name, func(t *testing.T) {
+			h := newShop()
+			orders := h.dumpKinds(t, nil, layout.Order, layout.Inventory)
+			h.transfer(schema.Deposit, "alice", "lost", 7).isLegacy = true
+			r := requireSalvage(t, orders, h.dumpKinds(t, edit, layout.Payment))
+			r.requireQuantities(t, 100, 57)
+			if !r.needsConsent || len(r.corrections[EarlierRelease]) == 0 {
+				t.Errorf("needsConsent is %t with the report %v, expected a refusal and %s", r.needsConsent, r.corrections, EarlierRelease)
+			}
+			if r = requireSalvage(t, h.dumpKinds(t, nil, layout.Order, layout.Inventory), h.dumpKinds(t, nil, layout.Payment)); r.needsConsent {
+				t.Errorf("salvage refused an order group that has the key: %v", r.corrections)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, len(r.items[layout.Order][schema.RecordSection]) == 0,
-		"the balance has the deposit, but no record has its key, so a retry credits it again")
+}
+
+// The order group lost a withdrawal, which the second release accepted. That looks like the payment group's loss of the deposit.
+func TestTransferIsNotRepeatedByItsRowTotalWithoutConsent(t *testing.T) {
+	h := newShop()
+	early := h.writeBackup(t, len(h.writes))
+	h.transfer(schema.Deposit, "alice", "deposit", 10).isLostByParticipants = true
+	if r := requireSalvage(t, markLegacy(h).writeBackup(t, len(h.writes)), early); !r.needsConsent || len(r.corrections[TransferApplied]) != 1 {
+		t.Errorf("needsConsent is %t with the report %v, expected a refusal and %s", r.needsConsent, r.corrections, TransferApplied)
+	}
 }

@@ -210,7 +210,7 @@ func (s *slotMerge) settleTransfers(l *ledger) {
 	}
 	if !isSettled {
 		for _, a := range doubtful {
-			s.corrections.add(UnverifiedTransfer, s.newCorrection(a), "%s counts as applied, but %s does not show whether it is", s.describeRecord(a), l.base.source.name)
+			s.addAssumption(UnverifiedTransfer, s.newCorrection(a), "%s counts as applied, but %s does not show whether it is", s.describeRecord(a), l.base.source.name)
 		}
 	}
 }

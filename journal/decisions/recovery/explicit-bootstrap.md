@@ -40,6 +40,8 @@ A request between the creation and the restore's first command would be stored, 
 
 ## What remains
 
+The argument in this section was [refuted later](four-remaining-wrong-answers.md#a-second-bootstrap).
+
 A complete copy of the directory from before the bootstrap, together with empty disks on every node, is a first start to every participant, once every machine has rebooted.
 The command and the nodes can read three things: the directory, the disks and the machines' memory. All then equal those of a first start, which must create the groups.
 Evidence elsewhere would have to be outside the volumes and survive a new machine, so in an external service. An expiry of the authorization would only shorten the window,
