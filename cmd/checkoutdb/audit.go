@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"time"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
+
+// auditRestartDelay lets all nodes learn of a cutover.
+const maxAuditRestartCount, auditRestartDelay = 1000, time.Second
 
 var errMismatches = errors.New("the audit found mismatches")
 
@@ -24,7 +30,13 @@ func (*auditCommand) Help() string {
 func (c *auditCommand) Run(ctx context.Context) error {
 	err := c.runAudit(ctx)
 	if c.Flags.excludeRefusingNodes(ctx, err) {
-		return c.runAudit(ctx)
+		err = c.runAudit(ctx)
+	}
+	// The shards of one audit must have the same groups.
+	for i := 0; i < maxAuditRestartCount && errors.Is(err, client.CursorInvalidated) && c.Shard.Count == 0; i++ {
+		fmt.Fprintln(os.Stderr, "A resize has replaced a group, so the audit starts again.")
+		time.Sleep(auditRestartDelay)
+		err = c.runAudit(ctx)
 	}
 	return err
 }

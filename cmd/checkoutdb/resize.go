@@ -2,9 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
 	"strings"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -12,9 +13,20 @@ import (
 
 type resizeCommand struct {
 	changeFlags
-	OrderNodes   int  `required:"" placeholder:"N" help:"The new total of order nodes, a multiple of 5."`
-	PaymentNodes int  `required:"" placeholder:"N" help:"The new total of payment nodes, a multiple of 5."`
+	OrderNodes   int  `placeholder:"N" help:"The new total of order nodes, a multiple of 5."`
+	PaymentNodes int  `placeholder:"N" help:"The new total of payment nodes, a multiple of 5."`
 	DryRun       bool `help:"Check the resize and print its steps, but change nothing."`
+	Cancel       bool `help:"End the running resize instead. Its finished steps stay."`
+}
+
+func (c *resizeCommand) Validate() error {
+	switch {
+	case c.Cancel && (c.OrderNodes != 0 || c.PaymentNodes != 0 || c.DryRun):
+		return errors.New("--cancel excludes --order-nodes, --payment-nodes and --dry-run")
+	case !c.Cancel && (c.OrderNodes == 0 || c.PaymentNodes == 0):
+		return fmt.Errorf("--order-nodes is %d and --payment-nodes is %d; expected a positive multiple of 5 for each, or --cancel", c.OrderNodes, c.PaymentNodes)
+	}
+	return nil
 }
 
 func (*resizeCommand) Help() string {
@@ -29,6 +41,9 @@ func (c *resizeCommand) Run(ctx context.Context) error {
 	client, err := operator.NewClient(c.Config)
 	if err != nil {
 		return err
+	}
+	if c.Cancel {
+		return c.cancelResize(ctx, client)
 	}
 	plan, err := client.PlanResize(ctx, c.OrderNodes, c.PaymentNodes)
 	if err != nil {
@@ -49,27 +64,46 @@ func (c *resizeCommand) Run(ctx context.Context) error {
 		fmt.Println("This was a dry run, which has changed nothing.")
 	default:
 		fmt.Printf("The cluster serves from %d order and %d payment nodes.\n", plan.OrderNodeCount, plan.PaymentNodeCount)
+		if len(plan.Steps) > 0 {
+			fmt.Println("If you use checkoutdb haproxy, write its configuration again. Keep freed nodes running until status lists them as spares.")
+		}
 	}
 	return nil
+}
+
+func (c *resizeCommand) cancelResize(ctx context.Context, client *operator.Client) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", c.Timeout))
+	defer cancel()
+	isCancelled, err := client.CancelResize(ctx)
+	switch {
+	case err != nil:
+	case c.JSON:
+		err = printJSON(map[string]bool{"cancelled": isCancelled})
+	case isCancelled:
+		fmt.Println("The resize is cancelled. Its finished steps stay.")
+	default:
+		fmt.Println("No resize is running.")
+	}
+	return err
 }
 
 func (c *resizeCommand) executePlan(ctx context.Context, client *operator.Client, plan *operator.ResizePlan) error {
 	startContext, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", c.Timeout))
 	defer cancel()
-	if err := client.StartResize(startContext, plan); err != nil {
+	if err := client.StartResize(startContext, plan); err != nil || len(plan.Steps) == 0 {
 		return err
 	}
-	var previous string
-	err := client.WaitForResize(ctx, plan, func(progress operator.ResizeProgress) {
-		if line := formatResizeProgress(plan, progress); line != previous {
-			previous = line
-			fmt.Fprintln(os.Stderr, line)
-		}
+	var latest atomic.Pointer[operator.ResizeProgress]
+	latest.Store(new(operator.ResizeProgress))
+	stopProgressBar := startProgressBar(func() (float64, string) {
+		progress := *latest.Load()
+		return plan.ComputeFraction(progress), describeResizeProgress(plan, progress)
 	})
-	if err != nil {
+	err := client.WaitForResize(ctx, plan, func(progress operator.ResizeProgress) { latest.Store(&progress) })
+	if stopProgressBar(); err != nil && !errors.Is(err, operator.ErrResizeCancelled) {
 		return fmt.Errorf("%w; the resize continues, and the same command waits for it again", err)
 	}
-	return nil
+	return err
 }
 
 func printResizePlan(plan *operator.ResizePlan) {
@@ -84,16 +118,13 @@ func printResizePlan(plan *operator.ResizePlan) {
 	}
 }
 
-// formatResizeProgress rounds the share, so that a long step prints a few lines.
-func formatResizeProgress(plan *operator.ResizePlan, progress operator.ResizeProgress) string {
-	const barWidth = 20
-	filledCount, activity := barWidth, "all steps are finished"
-	if finishedCount := progress.FinishedCount; finishedCount < len(plan.Steps) {
-		filledCount = int(barWidth * (float64(finishedCount) + progress.Share) / float64(len(plan.Steps)))
-		activity = fmt.Sprintf("step %d of %d: starting %s", finishedCount+1, len(plan.Steps), strings.Join(plan.Steps[finishedCount].Targets, ", "))
-		if progress.IsCopying {
-			activity = fmt.Sprintf("step %d of %d: copied %d million items", finishedCount+1, len(plan.Steps), progress.ItemCount/1e6)
-		}
+func describeResizeProgress(plan *operator.ResizePlan, progress operator.ResizeProgress) string {
+	if progress.FinishedCount == len(plan.Steps) {
+		return "all steps are finished"
 	}
-	return fmt.Sprintf("[%-*s] %s", barWidth, strings.Repeat("#", filledCount), activity)
+	activity := "starting " + strings.Join(plan.Steps[progress.FinishedCount].Targets, ", ")
+	if progress.IsCopying {
+		activity = fmt.Sprintf("copied %d rows", progress.ItemCount)
+	}
+	return fmt.Sprintf("step %d of %d: %s", progress.FinishedCount+1, len(plan.Steps), activity)
 }

@@ -3,13 +3,18 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // errRestart ends a process whose successor runs other groups: those of a member that this spare replaces, or of a resize.
@@ -63,12 +68,17 @@ func listNeighbors(l *layout.Layout, isBound func(layout.NodeID) bool) map[layou
 	return neighbors
 }
 
-// measureStores keeps the sizes for GetStatus, which must not wait for the disk.
+// measureStores keeps the sizes for GetStatus, which must not wait for the disk. It also watches the free space during a resize.
 func (n *node) measureStores(ctx context.Context) {
 	const interval = 2 * time.Second
 	for {
 		for _, s := range n.stores {
 			s.byteCount.Store(n.directory.MeasureStore(s.group.Name))
+		}
+		if disk := n.readDiskSpace(); disk != nil {
+			if call, isNeeded := buildResizeCancellation(n.getConfig().Layout, n.self, disk.FreeBytes); isNeeded {
+				n.Submit(0, &gateway.Submission{Calls: []gateway.Call{call}, Timeout: interval, IsUrgent: true, OnDone: func() {}})
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -76,4 +86,15 @@ func (n *node) measureStores(ctx context.Context) {
 		case <-time.After(interval):
 		}
 	}
+}
+
+// buildResizeCancellation keeps a resize from filling the disk of self, which its serving groups may share.
+func buildResizeCancellation(l *layout.Layout, self config.Node, freeBytes uint64) (call gateway.Call, isNeeded bool) {
+	isImporting := func(group *layout.Group) bool { return group.State == layout.ImportingGroup }
+	if freeBytes >= control.MinResizeFreeBytes || !slices.ContainsFunc(l.ListHostedGroups(self.ID), isImporting) {
+		return call, false
+	}
+	steps, final := l.ListRemainingSteps()
+	cause := fmt.Sprintf("node %s had only %d MiB of free disk space", self.Name, freeBytes>>20)
+	return gateway.Call{Group: steps[0].Sources[0].ID, Request: schema.NewResizeCancellation(final.StepCount, cause)}, true
 }

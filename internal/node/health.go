@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
@@ -32,10 +33,10 @@ func (d *stallDetector) sampleLog(log *monitoredLog, problems *control.ProblemSe
 	}
 }
 
-// readDiskSpace returns nil if the node has no replicas or its data directory is missing.
+// readDiskSpace returns nil if the node is a gateway or its data directory is missing.
 func (n *node) readDiskSpace() *control.DiskSpace {
 	var fileSystem syscall.Statfs_t
-	if len(n.layout.ListHostedGroups(n.self.ID)) == 0 || syscall.Statfs(n.DataDirectory, &fileSystem) != nil {
+	if n.self.Role == config.RoleGateway || syscall.Statfs(n.DataDirectory, &fileSystem) != nil {
 		return nil
 	}
 	return &control.DiskSpace{FreeBytes: fileSystem.Bavail * uint64(fileSystem.Frsize), SizeBytes: fileSystem.Blocks * uint64(fileSystem.Frsize)}

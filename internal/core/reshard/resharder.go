@@ -101,6 +101,12 @@ func New(options Options) *Resharder {
 // GetPhase returns the applied phase.
 func (r *Resharder) GetPhase() Phase { return r.phase }
 
+// GetCutoverID returns that of the freeze of a source which is frozen or retired, and otherwise 0.
+func (r *Resharder) GetCutoverID() uint64 { return r.cutoverID }
+
+// HasAllRows is false in a target that has not logged its activation.
+func (r *Resharder) HasAllRows() bool { return r.Group.Step == 0 || r.firstOwnIndex > 0 }
+
 // GetLayout returns the last layout that the group has logged, or else the initial one.
 func (r *Resharder) GetLayout() *layout.Layout { return r.layout }
 

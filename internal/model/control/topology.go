@@ -24,5 +24,8 @@ type TopologyChange struct {
 // RetiredExitCode is the exit status of a node whose machine was replaced or removed. Another start cannot succeed.
 const RetiredExitCode = 3
 
+// MinResizeFreeBytes is the free disk space below which a node cancels a resize that copies rows to it.
+const MinResizeFreeBytes = 256 << 20
+
 // ErrResizeDisabled is the result of a resize unless IsResizeEnabled.
 var ErrResizeDisabled = errors.New("this release cannot resize a cluster; restore a backup into a new cluster of the required size")

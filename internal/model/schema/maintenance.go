@@ -115,6 +115,12 @@ func (m *Maintenance) Append(buffer []byte) []byte {
 	return append(buffer, m.Items...)
 }
 
+// NewResizeCancellation returns the encoded Request with the action CancelResize.
+func NewResizeCancellation(lastStepNumber uint32, cause string) []byte {
+	action := Maintenance{Action: CancelResize, Number: uint64(lastStepNumber), Items: []byte(cause)}
+	return (&Request{Operation: Maintain, Argument: action.Append(nil)}).Append(nil)
+}
+
 // DecodeMaintenance decodes the output of Maintenance.Append.
 func DecodeMaintenance(data []byte) (Maintenance, error) {
 	reader := codec.NewReader(data)

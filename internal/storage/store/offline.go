@@ -55,6 +55,15 @@ func (o *OfflineDirectory) HasStore(groupName string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// ListStoreNames returns the names of the groups for which HasStore is true.
+func (o *OfflineDirectory) ListStoreNames() (names []string) {
+	entries, _ := os.ReadDir(o.directory.getPath(stateDirectoryName)) // OpenStore reports an unreadable directory.
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
 // ReadIdentity fails with ErrNewerFormat if this release cannot read the directory.
 func (o *OfflineDirectory) ReadIdentity() (Identity, error) {
 	path := o.directory.getPath(identityFileName)

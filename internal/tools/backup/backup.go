@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -40,6 +39,16 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 		return nil, err
 	}
 	defer d.Close()
+	var summary *Summary
+	err = c.repeatAfterCutovers(ctx, func(c *Cluster) (err error) {
+		progress.reset()
+		summary, err = c.addPoint(ctx, d, progress)
+		return err
+	})
+	return summary, err
+}
+
+func (c *Cluster) addPoint(ctx context.Context, d *backupfile.Directory, progress *Progress) (*Summary, error) {
 	b := &backupRun{Cluster: c, directory: d, progress: progress, manifest: &backupfile.Manifest{ClusterID: fmt.Sprint(c.config.ClusterID)}}
 	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.findIncludedPoints, b.copyAppendOnlyParts, b.recordPositions} {
 		if err := step(ctx); err != nil {
@@ -84,7 +93,7 @@ func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
 			return err
 		}
 		err = runConcurrently(ctx, b.listParts(false), b.copyMutablePart)
-		if !hasStatusCode(err, func(statusCode int) bool { return statusCode == http.StatusGone }) {
+		if !hasStatusCode(err, isGone) {
 			return err
 		}
 	}
@@ -181,6 +190,9 @@ func (b *backupRun) recordPositions(ctx context.Context) error {
 			return fmt.Errorf("group %s was rolled back during the backup; run backup again", b.layout.Groups[id].Name)
 		}
 		position := backupfile.GroupPosition{HistoryPoint: groupState.HistoryPoint}
+		if group := &b.layout.Groups[id]; b.layout.StepCount > 0 {
+			position.Name, position.Step = group.Name, group.Step
+		}
 		switch b.layout.Groups[id].Kind {
 		case layout.Order:
 			position.Boundary, position.FeedIndex = b.states[id].Barrier.Boundary, initial.AppliedIndex

@@ -54,6 +54,22 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 	}, nil
 }
 
+// repeatAfterCutovers runs a command again, with the next groups, whenever a resize has retired one of its groups.
+func (c *Cluster) repeatAfterCutovers(ctx context.Context, run func(*Cluster) error) error {
+	for {
+		err := run(c)
+		if !hasStatusCode(err, isGone) {
+			return err
+		}
+		followed, waitErr := c.client.WaitForCutover(ctx)
+		if waitErr != nil {
+			return err
+		}
+		l := followed.Config.Layout
+		c = &Cluster{config: followed.Config, layout: l, client: followed, failureCounts: make([]atomic.Uint32, len(l.Groups)), targets: c.targets}
+	}
+}
+
 // SelectTargets sends later requests only to the nodes for which isTarget is true, if there are any.
 func (c *Cluster) SelectTargets(isTarget func(config.Node) bool) {
 	c.targets = slices.DeleteFunc(slices.Clone(c.config.Nodes), func(node config.Node) bool { return !isTarget(node) })
@@ -67,6 +83,8 @@ func hasStatusCode(err error, isMatch func(statusCode int) bool) bool {
 func isFinalStatusCode(statusCode int) bool {
 	return statusCode < http.StatusInternalServerError && statusCode != http.StatusTooManyRequests && statusCode != http.StatusRequestTimeout
 }
+
+func isGone(statusCode int) bool { return statusCode == http.StatusGone }
 
 func isUnauthorized(statusCode int) bool { return statusCode == http.StatusUnauthorized }
 

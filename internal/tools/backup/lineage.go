@@ -2,16 +2,21 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 )
 
-// A new point includes an earlier one if every group proves that its log has that point's position. Without the proof,
-// as after a rollback, the run copies everything, and a restore does not prefer either point.
+// A new point includes an earlier one if every group proves that its log, or that of a group that it has replaced, has that
+// point's position. Without the proof, as after a rollback, the run copies everything, and a restore prefers neither point.
+
+var errPositionMissing = errors.New("a group lacks the point's position")
 
 // findIncludedPoints sets the manifest's IncludedIDs, and the base.
 func (b *backupRun) findIncludedPoints(ctx context.Context) error {
@@ -56,24 +61,48 @@ func (b *backupRun) listDivergentIDs(ctx context.Context) (ids []string) {
 
 // hasWritesOf reports whether the cluster is known to have every write in m.
 func (c *Cluster) hasWritesOf(ctx context.Context, m *backupfile.Manifest) (bool, error) {
-	if len(m.Groups) != len(c.layout.Groups) {
+	var earlierGroups []*layout.Group
+	for _, p := range m.Parts {
+		if int(p.Group) >= min(len(m.Groups), len(c.layout.Groups)) { // It was salvaged, or is from an abandoned history.
+			return false, nil
+		}
+		if group := &c.layout.Groups[p.Group]; !slices.Contains(earlierGroups, group) {
+			earlierGroups = append(earlierGroups, group)
+		}
+	}
+	err := runConcurrently(ctx, earlierGroups, func(ctx context.Context, earlier *layout.Group) error {
+		for _, group := range c.layout.ListGroups(earlier.Kind) {
+			if !group.SharesSlots(earlier) {
+				continue
+			}
+			if hasPosition, err := c.hasPosition(ctx, group, earlier, m); err != nil || !hasPosition {
+				return cmp.Or(err, errPositionMissing)
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errPositionMissing) {
 		return false, nil
 	}
-	states, err := c.getStatesAt(ctx, func(id layout.GroupID) []byte { return m.Groups[id].HistoryPoint })
-	if err != nil {
-		return false, err
+	return err == nil, err
+}
+
+// hasPosition takes the group earlier of m, and either the same group or one that has replaced it.
+func (c *Cluster) hasPosition(ctx context.Context, group, earlier *layout.Group, m *backupfile.Manifest) (bool, error) {
+	position := m.Groups[earlier.ID]
+	action := schema.Maintenance{Action: schema.GetState, Items: position.HistoryPoint}
+	if group != earlier && len(action.Items) > 0 {
+		action.Items = codec.AppendUint(slices.Clone(action.Items), uint64(earlier.ID))
 	}
-	for _, group := range c.layout.ListActiveGroups() {
-		position := m.Groups[group.ID]
-		hasPosition := states[group.ID].HasPoint && len(position.HistoryPoint) > 0
-		if m.Version == 2 && group.Kind == layout.Order {
-			hasPosition, err = c.hasRecord(ctx, group, states[group.ID].Barrier.Boundary, position.LastRecord)
-		}
-		if err != nil || !hasPosition {
-			return false, err
-		}
+	state, err := c.maintain(ctx, group, action)
+	if err != nil || m.Version != 2 || group.Kind != layout.Order {
+		return state.HasPoint && len(position.HistoryPoint) > 0, err
 	}
-	return true, nil
+	// All successors are copies of one state, so the one with the record's slot answers for the others.
+	if record, err := schema.DecodeRecord(position.LastRecord); err == nil && !group.ContainsSlot(record.GetOrderID().Slot) {
+		return true, nil
+	}
+	return c.hasRecord(ctx, group, state.Barrier.Boundary, position.LastRecord)
 }
 
 // hasRecord reports whether encoded is empty, or one of group's records before boundary.

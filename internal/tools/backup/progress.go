@@ -20,6 +20,12 @@ func (p *Progress) Get() (itemCount int64, fraction float64) {
 	return p.itemCount, fraction
 }
 
+func (p *Progress) reset() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.itemCount, p.fractions = 0, nil
+}
+
 func (p *Progress) addItems(count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -11,12 +11,12 @@ import (
 
 // StopWrites makes every group refuse new writes until ResumeWrites, and waits until no transaction is in doubt.
 func (c *Cluster) StopWrites(ctx context.Context) error {
-	return c.switchWrites(ctx, schema.StopWrites, schema.ReadOnly)
+	return c.repeatAfterCutovers(ctx, func(c *Cluster) error { return c.switchWrites(ctx, schema.StopWrites, schema.ReadOnly) })
 }
 
 // ResumeWrites undoes StopWrites.
 func (c *Cluster) ResumeWrites(ctx context.Context) error {
-	return c.switchWrites(ctx, schema.ResumeWrites, schema.Serving)
+	return c.repeatAfterCutovers(ctx, func(c *Cluster) error { return c.switchWrites(ctx, schema.ResumeWrites, schema.Serving) })
 }
 
 // switchWrites changes no group if any is in a restore, or retired.

@@ -49,6 +49,9 @@ type Manifest struct {
 
 // GroupPosition relates a point to one group's log.
 type GroupPosition struct {
+	// Name and Step are set once the cluster has been resized.
+	Name string `json:"name,omitempty"`
+	Step uint32 `json:"step,omitempty"`
 	// HistoryPoint is an encoded replication.HistoryPoint that follows all of the group's writes in the point.
 	HistoryPoint []byte `json:"history_point,omitempty"`
 	// BeforeBarrier precedes an inventory group's barrier, and AfterBarrier follows it. The rows have every patch before the

@@ -7,6 +7,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -32,6 +33,10 @@ type Replacement struct {
 type Placement struct {
 	Span    schema.GroupSpan `json:"span"`
 	Members []string         `json:"members"`
+	// State, Step and Cutover are those of layout.Group, and zero unless the cluster was resized.
+	State   layout.GroupState `json:"state,omitzero"`
+	Step    uint32            `json:"step,omitzero"`
+	Cutover layout.Cutover    `json:"cutover,omitzero"`
 }
 
 // Group describes one replica, after all entries of its log.
@@ -46,6 +51,9 @@ type Group struct {
 	BackupID     uint64 `json:"backup_id,omitempty,string"`
 	RestoredTerm uint64 `json:"restored_term,omitempty"`
 	IsRestoring  bool   `json:"is_restoring,omitempty"`
+	// Lineage has the groups that it has replaced. CutoverID is set if it is frozen for its own replacement, or retired.
+	Lineage   reshard.Lineage `json:"lineage,omitempty"`
+	CutoverID uint64          `json:"cutover_id,omitempty,string"`
 	// Losses and CommitCounts are set in an order group, and Streams in a participant.
 	Losses       []schema.AcceptedLoss       `json:"losses,omitempty"`
 	CommitCounts map[layout.GroupID]uint64   `json:"commit_counts,omitempty"`
@@ -88,11 +96,13 @@ type Report struct {
 
 // GroupReport is a Report's line for one replica.
 type GroupReport struct {
-	Name      string   `json:"name"`
-	LastIndex uint64   `json:"last_index"`
-	LastTerm  uint64   `json:"last_term"`
-	ItemCount int64    `json:"item_count"`
-	Damage    []string `json:"damage,omitempty"`
+	Name      string `json:"name"`
+	LastIndex uint64 `json:"last_index"`
+	LastTerm  uint64 `json:"last_term"`
+	ItemCount int64  `json:"item_count"`
+	// IsImporting marks the unfinished copy of a resize, of which the dump has no item.
+	IsImporting bool     `json:"importing,omitzero"`
+	Damage      []string `json:"damage,omitempty"`
 }
 
 // FormatText returns the output without --json.
@@ -101,6 +111,9 @@ func (r *Report) FormatText() string {
 	fmt.Fprintf(&text, "Dumped node %s of cluster %s.\n", r.Node, r.ClusterID)
 	for _, group := range r.Groups {
 		fmt.Fprintf(&text, "  %s: %d items, up to log entry %d of term %d\n", group.Name, group.ItemCount, group.LastIndex, group.LastTerm)
+		if group.IsImporting {
+			text.WriteString("    a resize had not activated it, so its rows are in the groups that it was copying\n")
+		}
 		for _, damage := range group.Damage {
 			fmt.Fprintf(&text, "    damage: %s\n", damage)
 		}

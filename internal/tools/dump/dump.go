@@ -26,13 +26,17 @@ type Options struct {
 	DataDirectory, OutputDirectory string
 	// ConfigDirectory replaces the cluster file in DataDirectory, and NodeName its identity, if they are set.
 	ConfigDirectory, NodeName string
+	// TopologyPath, if it is set, replaces the topology file in DataDirectory.
+	TopologyPath string
 }
 
 // dumpRun is one call of Run.
 type dumpRun struct {
 	Options
-	disk     *store.OfflineDirectory
-	config   *config.Config
+	disk   *store.OfflineDirectory
+	config *config.Config
+	// topology gains the cutovers that the node's logs have and its file lacks.
+	topology *layout.Topology
 	output   *backupfile.Directory
 	manifest backupfile.Manifest
 }
@@ -49,6 +53,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	d := &dumpRun{Options: options, disk: disk}
 	node, err := d.identifyNode()
 	if err != nil {
+		return nil, err
+	}
+	if err := d.loadTopology(); err != nil {
 		return nil, err
 	}
 	if d.output, err = backupfile.CreateNew(options.OutputDirectory, options.DataDirectory); err != nil {
@@ -88,11 +95,7 @@ func (d *dumpRun) identifyNode() (node config.Node, err error) {
 }
 
 func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, error) {
-	topology := d.readTopology()
-	if topology.GetLayout(d.config.Layout).StepCount > 0 || topology.IsResizing() {
-		return nil, errors.New("this release cannot dump a disk of a resized cluster; keep the disk, and restore a backup")
-	}
-	replacements := listReplacements(topology)
+	replacements := listReplacements(d.topology)
 	groups := d.listGroups(node, replacements)
 	var groupIDs []layout.GroupID
 	for _, group := range groups {
@@ -105,7 +108,7 @@ func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, er
 		logDamage = err
 	}
 	d.manifest = backupfile.Manifest{ClusterID: d.config.ClusterID, CreatedAt: time.Now().UTC()}
-	description := Description{Node: node.Name, Layout: listPlacements(d.config), Replacements: replacements}
+	description := Description{Node: node.Name, Replacements: replacements}
 	report := &Report{ClusterID: d.config.ClusterID, Node: node.Name, IsIntact: true}
 	for _, group := range groups {
 		dumped, itemCount, err := d.dumpGroup(ctx, group, logs[group.ID])
@@ -116,17 +119,18 @@ func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, er
 		if logDamage != nil {
 			dumped.addDamage("the log may lack entries: %v", logDamage)
 		}
-		description.Groups = append(description.Groups, dumped)
-		report.Groups = append(report.Groups, GroupReport{group.Name, dumped.History.Last.Index, dumped.History.Last.Term, itemCount, dumped.Damage})
+		description.Groups = append(description.Groups, new(dumped.Group))
+		report.Groups = append(report.Groups, GroupReport{group.Name, dumped.History.Last.Index, dumped.History.Last.Term, itemCount, !dumped.resharder.HasAllRows(), dumped.Damage})
 		report.IsIntact = report.IsIntact && len(dumped.Damage) == 0
 	}
+	description.Layout = listPlacements(d.topology)
 	if d.manifest.Dump, err = json.Marshal(description); err != nil {
 		return nil, err
 	}
 	return report, d.output.AddPoint(&d.manifest)
 }
 
-func (d *dumpRun) dumpGroup(ctx context.Context, group *layout.Group, log raftlog.GroupLog) (dumped *Group, itemCount int64, err error) {
+func (d *dumpRun) dumpGroup(ctx context.Context, group *layout.Group, log raftlog.GroupLog) (dumped *replica, itemCount int64, err error) {
 	scratchPath := filepath.Join(d.OutputDirectory, ".converted")
 	defer os.RemoveAll(scratchPath)
 	checkpoint, err := d.disk.OpenStore(ctx, group.Name, migration.NewConverter(d.config.Layout, group).ConvertStore, scratchPath)
@@ -134,9 +138,12 @@ func (d *dumpRun) dumpGroup(ctx context.Context, group *layout.Group, log raftlo
 		return nil, 0, err
 	}
 	defer checkpoint.Close()
-	r, err := replayReplica(d.config.Layout, group, checkpoint, log)
+	r, err := replayReplica(d.getLayout(), group, checkpoint, log)
 	if err != nil {
 		return nil, 0, err
+	}
+	if d.topology = d.topology.AdoptCutovers(r.resharder.GetLayout()); !r.resharder.HasAllRows() {
+		return r, 0, nil
 	}
 	for _, table := range state.ListExportedTables(group.Kind) {
 		part := &backupfile.Part{PartKey: backupfile.PartKey{
@@ -149,5 +156,5 @@ func (d *dumpRun) dumpGroup(ctx context.Context, group *layout.Group, log raftlo
 		d.manifest.Parts, itemCount = append(d.manifest.Parts, part), itemCount+part.CountItems()
 	}
 	d.manifest.MaxTerm = max(d.manifest.MaxTerm, r.maxTerm)
-	return new(r.Group), itemCount, nil
+	return r, itemCount, nil
 }

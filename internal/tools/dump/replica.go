@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -22,7 +23,8 @@ import (
 // replica is one group's state after its whole log.
 type replica struct {
 	Group
-	store *overlay
+	store     *overlay
+	resharder *reshard.Resharder
 	// maxTerm is at least the term of every attempt that the replica knows of.
 	maxTerm uint64
 }
@@ -67,17 +69,19 @@ func replayReplica(l *layout.Layout, group *layout.Group, checkpoint *store.Offl
 	var maintenance schema.MaintenanceState
 	switch machine := machine.(type) {
 	case *coordinator.Coordinator:
+		r.resharder = machine.GetResharder()
 		summary := machine.Inspect()
 		maintenance, r.Losses, r.CommitCounts = summary.MaintenanceState, summary.Losses, summary.CommitCounts
 		r.maxTerm = summary.TermOffset + max(log.State.Term, history.Last.Term)
 	case *participant.Participant:
+		r.resharder = machine.GetResharder()
 		maintenance, r.Streams = machine.Inspect()
 		for _, stream := range r.Streams {
 			r.maxTerm = max(r.maxTerm, stream.Term)
 		}
 	}
 	r.BackupID, r.RestoredTerm, r.IsRestoring = maintenance.BackupID, maintenance.RestoredTerm, maintenance.Mode == schema.Restoring
-	r.maxTerm = max(r.maxTerm, r.RestoredTerm)
+	r.maxTerm, r.Lineage, r.CutoverID = max(r.maxTerm, r.RestoredTerm), r.resharder.GetLineage(), r.resharder.GetCutoverID()
 	return r, nil
 }
 

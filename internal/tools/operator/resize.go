@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -12,15 +13,21 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
 	// A target needs spaceFactor times its share of its sources' files, for compactions, and reservedBytes for the log.
 	spaceFactor   = 2
-	reservedBytes = 512 << 20
+	reservedBytes = 2 * control.MinResizeFreeBytes
 
 	resizePollInterval = 500 * time.Millisecond
 )
+
+var errNoTopology = errors.New("no node has answered with a topology; a resize needs a running, bootstrapped cluster")
+
+// ErrResizeCancelled is the result of a resize that an operator or the cluster itself has ended early.
+var ErrResizeCancelled = errors.New("the resize was cancelled")
 
 // ResizePlan describes a resize. Without Steps, the cluster already has the requested size.
 type ResizePlan struct {
@@ -50,12 +57,14 @@ type ResizeStep struct {
 func (c *Client) PlanResize(ctx context.Context, orderNodeCount, paymentNodeCount int) (*ResizePlan, error) {
 	topology := c.Config.GetTopology().Clone()
 	if topology.Epoch == 0 {
-		return nil, errors.New("no node has answered with a topology; a resize needs a running, bootstrapped cluster")
+		return nil, errNoTopology
 	}
 	statuses := c.collectStatuses(ctx, c.Config.ListActiveNodes())
 	plan := &ResizePlan{OrderNodeCount: orderNodeCount, PaymentNodeCount: paymentNodeCount, IsRunning: topology.IsResizing()}
 	nodeCounts := map[string]int{config.RoleOrder: orderNodeCount, config.RolePayment: paymentNodeCount}
-	if !plan.IsRunning && !maps.Equal(nodeCounts, c.Config.CountMembers(c.Config.Layout.ListActiveGroups())) {
+	// A cancelled resize can leave the requested nodes with other groups than the default ones.
+	hasSize := maps.Equal(nodeCounts, c.Config.CountMembers(c.Config.Layout.ListActiveGroups())) && c.Config.Layout.FindCancelCause() == ""
+	if !plan.IsRunning && !hasSize {
 		var err error
 		plan.desired, err = c.Config.PlaceResizedGroups(nodeCounts, func(node config.Node) bool { return statuses[node.ID] != nil && statuses[node.ID].CanWriteLog() })
 		if err == nil {
@@ -67,13 +76,27 @@ func (c *Client) PlanResize(ctx context.Context, orderNodeCount, paymentNodeCoun
 	}
 	steps, final := topology.GetLayout(c.Config.Layout).ListRemainingSteps()
 	if counts := c.Config.CountMembers(final.ListActiveGroups()); !maps.Equal(counts, nodeCounts) {
-		return nil, fmt.Errorf("a resize to %d order and %d payment nodes is in progress; run resize with those numbers to wait for it", counts[config.RoleOrder], counts[config.RolePayment])
+		return nil, fmt.Errorf("a resize to %d order and %d payment nodes is in progress; run resize with those numbers to wait for it, or with --cancel", counts[config.RoleOrder], counts[config.RolePayment])
 	}
 	plan.describe(c.Config, steps, final, statuses)
 	if plan.IsRunning {
 		return plan, nil
 	}
-	return plan, c.checkTargetNodes(plan, statuses)
+	return plan, errors.Join(checkSources(steps, statuses), c.checkTargetNodes(plan, statuses))
+}
+
+// checkSources refuses a group that could not hand over its rows, such as one with stopped writes or an unfinished restore.
+func checkSources(steps []layout.Step, statuses map[layout.NodeID]*control.Status) error {
+	for _, step := range steps {
+		for _, source := range step.Sources {
+			for _, replica := range listReplicaStatuses(source, statuses) {
+				if i := slices.IndexFunc(replica.Problems, func(problem control.Problem) bool { return !problem.IsRepaired }); i >= 0 {
+					return fmt.Errorf("a resize needs healthy groups, but status reports %s", replica.Problems[i])
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // collectStatuses omits the nodes that do not answer.
@@ -164,6 +187,38 @@ func (c *Client) StartResize(ctx context.Context, plan *ResizePlan) error {
 	return err
 }
 
+// CancelResize returns once no resize runs. isCancelled is false if there was none, or if its last step has finished first.
+func (c *Client) CancelResize(ctx context.Context) (isCancelled bool, err error) {
+	if c.Config.GetTopology().Epoch == 0 {
+		return false, errNoTopology
+	}
+	steps, final := c.Config.Layout.ListRemainingSteps()
+	if len(steps) == 0 {
+		return false, nil
+	}
+	request := schema.NewResizeCancellation(final.StepCount, "an operator has run resize --cancel")
+	err = WaitUntil(ctx, func() error {
+		followed, err := c.FollowTopology(ctx)
+		if err != nil {
+			return err
+		}
+		if c = followed; c.Config.Layout.StepCount >= final.StepCount {
+			return nil
+		}
+		steps, _ := c.Config.Layout.ListRemainingSteps()
+		driver := steps[0].Sources[0]
+		// A paused member must not delay the others.
+		attemptContext, cancel := context.WithTimeout(ctx, topologyTimeout)
+		defer cancel()
+		_ = RunInParallel(driver.Members[:], func(member layout.NodeID) error { // The topology shows the effect.
+			_, err := c.SendRequest(attemptContext, c.Config.Nodes[member], http.MethodPost, "/v1/groups/"+driver.Name+"/maintenance", "application/octet-stream", request)
+			return err
+		})
+		return fmt.Errorf("group %s, which must log the cancellation, has not published it", driver.Name)
+	})
+	return c.Config.Layout.FindCancelCause() != "", err
+}
+
 // ResizeProgress is the state of the step Steps[FinishedCount] of a plan.
 type ResizeProgress struct {
 	FinishedCount int
@@ -182,6 +237,9 @@ func (c *Client) WaitForResize(ctx context.Context, plan *ResizePlan, onProgress
 			return err
 		}
 		c = followed
+		if err := plan.checkNotCancelled(c.Config.Layout); err != nil {
+			return err
+		}
 		var progress ResizeProgress
 		for progress.FinishedCount < len(plan.Steps) && plan.Steps[progress.FinishedCount].step.Number <= c.Config.Layout.StepCount {
 			progress.FinishedCount++
@@ -197,6 +255,31 @@ func (c *Client) WaitForResize(ctx context.Context, plan *ResizePlan, onProgress
 		}
 	}
 	return nil
+}
+
+func (p *ResizePlan) checkNotCancelled(l *layout.Layout) error {
+	for i, described := range p.Steps {
+		if id := int(described.step.Targets[0].ID); id < len(l.Groups) && l.Groups[id].Cutover.CancelCause != "" {
+			return fmt.Errorf("%w at step %d of %d: %s. The earlier steps stay, no data is lost, and resize can run again",
+				ErrResizeCancelled, i+1, len(p.Steps), l.Groups[id].Cutover.CancelCause)
+		}
+	}
+	return nil
+}
+
+// ComputeFraction returns the finished share of the plan's bytes.
+func (p *ResizePlan) ComputeFraction(progress ResizeProgress) float64 {
+	const minStepBytes = 16 << 20 // A cutover takes time too.
+	var finished, total float64
+	for i, step := range p.Steps {
+		weight := float64(step.SourceBytes + minStepBytes)
+		if total += weight; i < progress.FinishedCount {
+			finished += weight
+		} else if i == progress.FinishedCount {
+			finished += weight * progress.Share
+		}
+	}
+	return finished / total
 }
 
 // measureStep reports whether each target has a leader that imports nothing.

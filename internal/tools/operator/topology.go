@@ -49,6 +49,19 @@ func (c *Client) FollowTopology(ctx context.Context) (*Client, error) {
 	return c.applyTopology(newest)
 }
 
+// WaitForCutover returns a client with later groups than c has, after a node has answered that one of those is retired.
+func (c *Client) WaitForCutover(ctx context.Context) (followed *Client, err error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	err = WaitUntil(ctx, func() (err error) {
+		if followed, err = c.FollowTopology(ctx); err == nil && followed.Config.Layout.StepCount == c.Config.Layout.StepCount {
+			return errors.New("no node knows of a later step of a resize")
+		}
+		return err
+	})
+	return followed, err
+}
+
 func (c *Client) applyTopology(topology *layout.Topology) (_ *Client, err error) {
 	followed := *c
 	if topology != nil {

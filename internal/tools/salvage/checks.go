@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
 )
 
@@ -27,8 +28,8 @@ func (r *salvageRun) checkClusters() error {
 		case s.manifest.ClusterID != r.reference.manifest.ClusterID:
 			return fmt.Errorf("%s is from cluster %s, but %s is from cluster %s; give only one cluster's dumps and backups, and the backup that it was restored from",
 				r.reference.name, r.reference.manifest.ClusterID, s.name, s.manifest.ClusterID)
-		case s.description != nil && !slices.Equal(s.listSpans(), r.reference.listSpans()):
-			return fmt.Errorf("%s and %s were dumped with cluster files that have different groups", r.reference.name, s.name)
+		case s.description != nil && !mergePlacements(r.reference.description, s.description):
+			return fmt.Errorf("%s and %s were dumped with cluster files that have different groups, or are from two histories with different resizes", r.reference.name, s.name)
 		}
 	}
 	return nil
@@ -38,6 +39,9 @@ func (r *salvageRun) markAncestor(backupID uint64) {
 	for _, s := range r.sources {
 		if s.description == nil && (backupID == s.manifest.LegacyID || backupID == s.manifest.ComputeContentID()) {
 			s.isAncestor = true
+			for _, c := range s.copies {
+				c.step = 0 // Its resizes are those of another cluster.
+			}
 		}
 	}
 }
@@ -60,7 +64,9 @@ func (r *salvageRun) checkMembers() error {
 	}
 	for _, placement := range r.reference.description.Layout {
 		for _, member := range placement.Members {
-			isAbsent[cmp.Or(latest[member].Node, member)], wasMember[member] = true, true
+			if wasMember[member] = true; placement.State != layout.DeletedGroup {
+				isAbsent[cmp.Or(latest[member].Node, member)] = true
+			}
 		}
 	}
 	for _, name := range r.MissingNodes {

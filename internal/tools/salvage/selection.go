@@ -22,7 +22,8 @@ func selectCopies(all []*groupCopy) []*groupCopy {
 		return overwritesTail(a, b) && (a.isPreferred || !b.isPreferred) && !isTailOfMajority(all, a, b)
 	}
 	// In this order, so that uncommitted writes give way only to a leader that has served, or to a copy with other writes.
-	copies := dropRedundant(slices.SortedStableFunc(slices.Values(all), comparePositions), func(a, b *groupCopy) bool {
+	current := slices.DeleteFunc(slices.Clone(all), func(c *groupCopy) bool { return isSuperseded(all, c) })
+	copies := dropRedundant(slices.SortedStableFunc(slices.Values(current), comparePositions), func(a, b *groupCopy) bool {
 		return hasServedAfter(a, b) && replacesTail(a, b)
 	})
 	copies = dropRedundant(dropRedundant(copies, hasAllWrites), replacesTail)
@@ -36,7 +37,7 @@ func selectCopies(all []*groupCopy) []*groupCopy {
 		}
 	}
 	slices.SortStableFunc(copies, func(a, b *groupCopy) int {
-		return cmp.Or(cmp.Compare(a.span.Kind, b.span.Kind), sortTrueFirst(a.isPreferred, b.isPreferred), cmp.Compare(olderCounts[b], olderCounts[a]))
+		return cmp.Or(cmp.Compare(a.span.Kind, b.span.Kind), sortTrueFirst(a.isPreferred, b.isPreferred), cmp.Compare(b.step, a.step), cmp.Compare(olderCounts[b], olderCounts[a]))
 	})
 	return copies
 }
@@ -146,6 +147,8 @@ func isAsRecent(a, b *groupCopy) bool {
 	switch {
 	case a.source.isAncestor || b.source.isAncestor:
 		return b.source.isAncestor
+	case a.step != b.step:
+		return a.step > b.step && (a.replica == nil || descendsFrom(a, b))
 	case a.replica != nil && b.replica != nil:
 		return hasAllWrites(a, b) || overwritesTail(a, b)
 	case a.replica != nil:
@@ -161,7 +164,7 @@ func isAsRecent(a, b *groupCopy) bool {
 // seemsAsRecent only selects the copy whose quantities the records correct. It drops no copy, and decides no patch.
 func seemsAsRecent(a, b *groupCopy) bool {
 	switch {
-	case a.source.isAncestor || b.replica == nil:
+	case a.source.isAncestor || b.replica == nil || a.step != b.step:
 		return false
 	case a.replica != nil:
 		return a.replica.History.MayContain(b.replica.LastWrite)

@@ -38,7 +38,10 @@ type source struct {
 type groupCopy struct {
 	source *source
 	span   schema.GroupSpan
-	parts  []*backupfile.Part
+	// id and step are those of layout.Group. Of two groups that share slots, the one with the higher step has replaced the other.
+	id    layout.GroupID
+	step  uint32
+	parts []*backupfile.Part
 	// replica is nil in a backup. It then has every patch before startPoint, and none after endPoint. Either may be zero for unknown.
 	replica              *dump.Group
 	startPoint, endPoint replication.HistoryPoint
@@ -126,7 +129,7 @@ func (s *source) listCopies() error {
 		c := byGroup[part.Group]
 		if c == nil {
 			name := fmt.Sprintf("%s-%d", part.Kind, countsByKind[part.Kind])
-			c = &groupCopy{source: s, span: schema.GroupSpan{Name: name, Kind: part.Kind, FirstSlot: part.FirstSlot, EndSlot: part.EndSlot}}
+			c = &groupCopy{source: s, id: part.Group, span: schema.GroupSpan{Name: name, Kind: part.Kind, FirstSlot: part.FirstSlot, EndSlot: part.EndSlot}}
 			if err := c.readPosition(part.Group); err != nil {
 				return err
 			}
@@ -145,7 +148,7 @@ func (c *groupCopy) readPosition(id layout.GroupID) error {
 			readPoint := func(encoded []byte) replication.HistoryPoint {
 				return replication.ReadHistoryPoint(new(codec.NewReader(encoded)))
 			}
-			c.boundary = positions[id].Boundary
+			c.boundary, c.step, c.span.Name = positions[id].Boundary, positions[id].Step, cmp.Or(positions[id].Name, c.span.Name)
 			c.startPoint, c.endPoint = readPoint(positions[id].BeforeBarrier), cmp.Or(readPoint(positions[id].AfterBarrier), readPoint(positions[id].HistoryPoint))
 		}
 		return nil
@@ -154,16 +157,18 @@ func (c *groupCopy) readPosition(id layout.GroupID) error {
 	if index < 0 || int(id) >= len(description.Layout) {
 		return fmt.Errorf("the dump has items of group %d, but no position", id)
 	}
-	c.replica, c.span = description.Groups[index], description.Layout[id].Span
+	c.replica, c.span, c.step = description.Groups[index], description.Layout[id].Span, description.Layout[id].Step
 	c.damagedSections = slices.Clone(c.replica.DamagedSections)
 	return nil
 }
 
-// listSpans returns all groups of the source's cluster.
+// listSpans returns the active groups of the source's cluster.
 func (s *source) listSpans() (spans []schema.GroupSpan) {
 	if s.description != nil {
 		for _, placement := range s.description.Layout {
-			spans = append(spans, placement.Span)
+			if placement.State == layout.ActiveGroup {
+				spans = append(spans, placement.Span)
+			}
 		}
 		return spans
 	}

@@ -41,7 +41,7 @@ type termEnd struct{ startedAt, expiresAt time.Time }
 // maxTermEndDelay bounds that wait, and then the time for the commit of the command that ends the term.
 const maxTermEndDelay = 200 * time.Millisecond
 
-// GetResharder is for the simulator's checks.
+// GetResharder is for an offline export and the simulator's checks.
 func (c *Coordinator) GetResharder() *reshard.Resharder { return c.resharder }
 
 // CountImportedItems implements replication.Importer.

@@ -21,7 +21,7 @@ import (
 // reshardMachine implements reshard.Machine.
 type reshardMachine struct{ *Participant }
 
-// GetResharder is for the simulator's checks.
+// GetResharder is for an offline export and the simulator's checks.
 func (p *Participant) GetResharder() *reshard.Resharder { return p.resharder }
 
 // CountImportedItems implements replication.Importer.
