@@ -140,7 +140,7 @@ func (r *QuorumRecovery) checkPreconditions(report *Report) error {
 		}
 	}
 	for _, group := range r.groups {
-		if err := r.checkRemainingMembers(&report.Groups[group.ID]); err != nil {
+		if err := r.checkRemainingMembers(report.findGroup(group.Name)); err != nil {
 			return err
 		}
 	}
@@ -174,7 +174,7 @@ func (r *QuorumRecovery) hasReturned(report *Report, name string) bool {
 
 func (r *QuorumRecovery) listReplicas(report *Report) (replicas []ReplicaReport) {
 	for _, group := range r.groups {
-		replicas = append(replicas, report.Groups[group.ID].Replicas...)
+		replicas = append(replicas, report.findGroup(group.Name).Replicas...)
 	}
 	return replicas
 }
@@ -227,7 +227,7 @@ func (g *GroupReport) listUnreachableMembers() (names []string) {
 // checkGroupsRecovered requires a leader in each group, and that its running members have given up the absent lost ones.
 func (r *QuorumRecovery) checkGroupsRecovered(report *Report) error {
 	for _, group := range r.groups {
-		status := &report.Groups[group.ID]
+		status := report.findGroup(group.Name)
 		if stopped := status.listUnreachableMembers(); len(stopped) >= layout.QuorumSize && status.isGivenUp(stopped[0]) {
 			return fmt.Errorf("group %s needs three running members: start %d of %s on empty data directories",
 				group.Name, len(stopped)+layout.QuorumSize-layout.ReplicaCount, joinSortedNames(stopped))

@@ -71,6 +71,14 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 	return report
 }
 
+// findGroup returns a report without replicas unless the group is active. After a resize, a group's ID is not its index.
+func (r *Report) findGroup(name string) *GroupReport {
+	if i := slices.IndexFunc(r.Groups, func(group GroupReport) bool { return group.Name == name }); i >= 0 {
+		return &r.Groups[i]
+	}
+	return &GroupReport{Name: name}
+}
+
 // summarizeGroup takes the statuses by node.
 func (r *Report) summarizeGroup(group *layout.Group, statuses []control.Status) GroupReport {
 	groupReport := GroupReport{Name: group.Name, Kind: group.Kind.String()}
@@ -108,7 +116,7 @@ func (c *Client) FindLeader(ctx context.Context, groupName string) (string, erro
 	for _, member := range group.Members {
 		members = append(members, c.Config.Nodes[member])
 	}
-	if leader := c.CollectStatusFrom(ctx, members).Groups[group.ID].Leader; leader != "" {
+	if leader := c.CollectStatusFrom(ctx, members).findGroup(group.Name).Leader; leader != "" {
 		return leader, nil
 	}
 	return "", fmt.Errorf("group %s has no leader", groupName)
