@@ -115,12 +115,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/storage
 
+- [Pacing of checkpoints](decisions/storage/checkpoint-pacing.md)
 - [Every follower applies the log](decisions/storage/followers-apply.md)
 - [Storage format version 2](decisions/storage/format-2.md)
 - [Storage format version 3](decisions/storage/format-3.md)
 - [Huge pages for the stores](decisions/storage/huge-pages.md)
 - [Key lookups as orders accumulate](decisions/storage/key-lookups.md)
 - [Removing obsolete files in steps](decisions/storage/paced-removal.md)
+- [Memory is faulted in before the first peak](decisions/storage/prefaulting.md)
 - [Row cache](decisions/storage/row-cache.md)
 - [Snapshots of large stores](decisions/storage/snapshot-rounds.md)
 - [State store](decisions/storage/state-store.md)

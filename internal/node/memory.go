@@ -50,7 +50,8 @@ func getMemoryPercent(getContainerLimit memlimit.Provider) int {
 }
 
 // limitMemory gives the Go heap what the stores leave of the resident limit, until ctx ends, unless GOMEMLIMIT is set.
-func limitMemory(ctx context.Context) error {
+// It keeps minHeapGoal resident while isPrefaulting returns true.
+func limitMemory(ctx context.Context, isPrefaulting func() bool) error {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
@@ -59,8 +60,15 @@ func limitMemory(ctx context.Context) error {
 	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
 		pacer.heapLimit = computeHeapLimit(residentBytes, residentLimit)
 		debug.SetMemoryLimit(pacer.heapLimit)
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(pacer.computeGCPercent(readHeapBytes()))
+		if os.Getenv("GOGC") != "" {
+			return
+		}
+		pacer.isPrefaulting = isPrefaulting() && pacer.heapLimit >= 2*minHeapGoal
+		liveBytes, scannableBytes, allocatedBytes := readHeapBytes()
+		recentBytes := allocatedBytes - pacer.allocatedBytes
+		debug.SetGCPercent(pacer.computeGCPercent(liveBytes, scannableBytes, allocatedBytes))
+		if pacer.isPrefaulting {
+			pacer.allocatedBytes += prefaultHeap(ctx, recentBytes)
 		}
 	})
 	if err != nil {
@@ -110,6 +118,8 @@ type gcPacer struct {
 	heapLimit, allocatedBytes int64
 	// growthBytes is the room that the recent peak of allocations needs.
 	growthBytes int64
+	// isPrefaulting lifts maxGCPercent from the growth to minHeapGoal.
+	isPrefaulting bool
 }
 
 func readHeapBytes() (liveBytes, scannableBytes, allocatedBytes int64) {
@@ -124,7 +134,12 @@ func (p *gcPacer) computeGCPercent(liveBytes, scannableBytes, allocatedBytes int
 	// A heap at its limit would let the stores' growth between two samples exceed the resident limit.
 	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes, p.heapLimit*3/4-liveBytes)
 	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), limitBytes)
-	return int(min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/max(liveBytes, 1), 100), maxGCPercent))
+	liveBytes = max(liveBytes, 1<<20)
+	percent := min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/liveBytes, 100), maxGCPercent)
+	if p.isPrefaulting {
+		percent = max(percent, 100*(minHeapGoal-liveBytes)/liveBytes)
+	}
+	return int(percent)
 }
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.

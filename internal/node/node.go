@@ -131,9 +131,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(n.removeDeletedStores)
 	n.goroutines.Go(func() { n.measureStores(actorContext) })
+	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
-		if err := limitMemory(actorContext); err != nil {
+		if err := limitMemory(actorContext, n.isWorthPrefaulting); err != nil {
 			n.Logger.Warn("the heap has no limit", "error", err)
 		}
 	})

@@ -129,10 +129,14 @@ func (s *hostedStore) repairAllDamage(ctx context.Context) {
 	}
 }
 
+func (s *hostedStore) requestCheckpoint() {
+	s.HurryCheckpoints()
+	s.node.router.post(message.GetGroupPort(s.group.ID), replication.CheckpointRequested{})
+}
+
 func (s *hostedStore) attemptRepair(ctx context.Context) error {
 	err := s.Repair(s.listSources(ctx, pullRows), s.getReplica().GetAppliedIndex())
-	// A checkpoint makes the result durable.
-	s.node.router.post(message.GetGroupPort(s.group.ID), replication.CheckpointRequested{})
+	s.requestCheckpoint() // It makes the result durable.
 	if err != nil && s.IsWaitingForRepair() && !s.transferSlot.isBusy() {
 		// The others may have only later states, which this replica cannot reach without the damaged rows.
 		if pullError := s.pullSnapshot(ctx, replication.SnapshotReceived{}); pullError != nil {

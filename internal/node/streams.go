@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
@@ -72,7 +70,7 @@ func (n *node) serveStream(from layout.NodeID, stream io.ReadWriter) error {
 		err = s.servePull(header, stream)
 	}
 	if errors.Is(err, store.ErrCheckpointTooOld) {
-		n.router.post(message.GetGroupPort(header.Group), replication.CheckpointRequested{})
+		s.requestCheckpoint()
 	}
 	if err != nil {
 		return fmt.Errorf("group %s: %w", s.group.Name, err)

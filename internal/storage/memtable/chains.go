@@ -50,15 +50,15 @@ func (c *hashChains) reset() {
 }
 
 func (v *View) getHash(number int) uint64 {
-	if len(v.entries) > 0 {
-		return v.entries[number].Hash
+	if v.entryCount > 0 {
+		return v.getEntry(uint32(number)).Hash
 	}
 	return v.table.hashKey(v.getKey(uint32(number)))
 }
 
 // linkRows links up to maxCatchUpCount more rows. The caller holds the mutex.
 func (v *View) linkRows() {
-	c, capacity := &v.table.chains, v.table.capacity
+	c, capacity := &v.table.chains, v.table.getCapacity()
 	if c.heads == nil {
 		c.heads = offheap.AllocateTable[chainHead](max(capacity/capacityPerBucket, 4096))
 	}
@@ -123,7 +123,7 @@ func (t *Table) PrefetchHash(hash uint64) {
 // ContainsHash reports whether an index table has a key with hash.
 func (v *View) ContainsHash(hash uint64) bool {
 	link, previous := v.findChain(hash)
-	for link != 0 && v.entries[link-1].Hash != hash {
+	for link != 0 && v.getEntry(link-1).Hash != hash {
 		link = previous[link-1]
 	}
 	return link != 0

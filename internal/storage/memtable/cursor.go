@@ -27,7 +27,7 @@ type Cursor struct {
 // Seek moves to the first row whose key is at least start, and reports whether there is one.
 func (c *Cursor) Seek(view *View, start []byte) bool {
 	if len(view.offsets) == 0 {
-		return c.seekEntries(view, slices.Clone(view.entries), start)
+		return c.seekEntries(view, slices.Concat(view.listEntries()...), start)
 	}
 	c.view, c.offsets = view, view.listOffsets(c.batch[:0], start)
 	return len(c.offsets) > 0
@@ -38,7 +38,7 @@ func (c *Cursor) SeekHash(view *View, start []byte, onEntry func()) bool {
 	var entries []sstable.Entry
 	hash := binary.BigEndian.Uint64(start)
 	for link, previous := view.findChain(hash); link != 0; link = previous[link-1] {
-		if entry := view.entries[link-1]; entry.Hash == hash {
+		if entry := *view.getEntry(link - 1); entry.Hash == hash {
 			onEntry()
 			entries = append(entries, entry)
 		}

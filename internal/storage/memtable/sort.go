@@ -61,10 +61,8 @@ func (s *Sorter) Free() {
 // SortDictionary returns the dictionary for a writer of the view's rows.
 func (v *View) SortDictionary() sstable.Dictionary { return slices.Sorted(slices.Values(v.dictionary)) }
 
-// WriteView adds the rows of view that are not hidden.
-func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.Task) error {
-	s.task = task
-	count := view.CountRows()
+// Reserve makes the memory for count rows resident.
+func (s *Sorter) Reserve(count int) {
 	if 2*count > cap(s.memory) {
 		s.Free()
 		s.memory = offheap.AllocateSlice[sstable.Entry](16 * count)[:0]
@@ -73,10 +71,17 @@ func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.
 		s.memory = s.memory[:min(2*count+offheap.HugePageSize/EntrySize, 3*count, cap(s.memory))]
 		offheap.PopulateHugePages(s.memory)
 	}
+}
+
+// WriteView adds the rows of view that are not hidden.
+func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.Task) error {
+	s.task = task
+	count := view.CountRows()
+	s.Reserve(count)
 	entries, scratch := s.memory[:count], s.memory[count:2*count]
-	if len(view.entries) > 0 {
+	if view.entryCount > 0 {
 		translate := view.dictionary.NewTranslator(view.SortDictionary())
-		return s.visitParts(view.entries, entries, math.MaxUint64, func(part []sstable.Entry) error {
+		return s.visitParts(view.listEntries(), entries, math.MaxUint64, func(part []sstable.Entry) error {
 			translate(part)
 			s.sortEntries(part, scratch)
 			return writer.AddEntries(part)
@@ -91,8 +96,8 @@ func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.
 // writeRows takes entries whose Suffix is a row's offset, in ascending order. It overwrites entries and scratch.
 func (s *Sorter) writeRows(v *View, entries, scratch []sstable.Entry, writer *sstable.Writer) error {
 	maxHash, isExact := s.rankKeys(v, entries)
-	rowPrefetchSize := uintptr(min(len(v.data)/len(v.offsets), maxRowPrefetchSize))
-	return s.visitParts(entries, scratch, maxHash, func(part []sstable.Entry) error {
+	rowPrefetchSize := uintptr(min(v.size/len(v.offsets), maxRowPrefetchSize))
+	return s.visitParts([][]sstable.Entry{entries}, scratch[:len(entries)], maxHash, func(part []sstable.Entry) error {
 		s.sortEntries(part, entries)
 		if isExact {
 			part = dropHiddenRows(part)
@@ -158,34 +163,38 @@ func compareEntries(a, b sstable.Entry) int {
 type bucketEnds [1 << maxRadixBits]uint32
 
 // distribute is a stable counting sort by the highest radixBits of the lowest hashBits of each Hash.
-func (s *Sorter) distribute(source, target []sstable.Entry, hashBits, radixBits int, positions *bucketEnds) (ends []uint32) {
+func (s *Sorter) distribute(sources [][]sstable.Entry, target []sstable.Entry, hashBits, radixBits int, positions *bucketEnds) (ends []uint32) {
 	shift, mask := max(hashBits-radixBits, 0)&63, (uint64(1)<<radixBits-1)%uint64(len(positions))
-	s.visitChunks(source, func(chunk []sstable.Entry) {
-		for _, entry := range chunk {
-			positions[entry.Hash>>shift&mask]++
-		}
-	})
+	for _, source := range sources {
+		s.visitChunks(source, func(chunk []sstable.Entry) {
+			for _, entry := range chunk {
+				positions[entry.Hash>>shift&mask]++
+			}
+		})
+	}
 	total := uint32(0)
 	for bucket, count := range positions[:mask+1] {
 		positions[bucket] = total
 		total += count
 	}
-	s.visitChunks(source, func(chunk []sstable.Entry) {
-		for _, entry := range chunk {
-			position := &positions[entry.Hash>>shift&mask]
-			target[*position] = entry
-			*position++
-		}
-	})
+	for _, source := range sources {
+		s.visitChunks(source, func(chunk []sstable.Entry) {
+			for _, entry := range chunk {
+				position := &positions[entry.Hash>>shift&mask]
+				target[*position] = entry
+				*position++
+			}
+		})
+	}
 	return positions[:mask+1]
 }
 
-// visitParts copies source to target, and visits parts of it with ascending, disjoint ranges of hashes up to maxHash.
-// visit may overwrite source.
-func (s *Sorter) visitParts(source, target []sstable.Entry, maxHash uint64, visit func(part []sstable.Entry) error) error {
-	radixBits := min(bits.Len(uint(len(source)>>partBits)), maxRadixBits)
+// visitParts fills target with sources, and visits parts of it with ascending, disjoint ranges of hashes up to maxHash.
+// visit may overwrite sources.
+func (s *Sorter) visitParts(sources [][]sstable.Entry, target []sstable.Entry, maxHash uint64, visit func(part []sstable.Entry) error) error {
+	radixBits := min(bits.Len(uint(len(target)>>partBits)), maxRadixBits)
 	start := uint32(0)
-	for _, end := range s.distribute(source, target, bits.Len64(maxHash), radixBits, new(bucketEnds)) {
+	for _, end := range s.distribute(sources, target, bits.Len64(maxHash), radixBits, new(bucketEnds)) {
 		if end > start {
 			if err := visit(target[start:end]); err != nil {
 				return err
@@ -208,7 +217,7 @@ func (s *Sorter) sortEntries(entries, scratch []sstable.Entry) {
 		return
 	}
 	start := uint32(0)
-	for _, end := range s.distribute(entries, scratch, bits.Len64(differentBits), min(bits.Len(uint(len(entries)))+1, maxRadixBits), new(bucketEnds)) {
+	for _, end := range s.distribute([][]sstable.Entry{entries}, scratch, bits.Len64(differentBits), min(bits.Len(uint(len(entries)))+1, maxRadixBits), new(bucketEnds)) {
 		if end-start > maxInsertionSortCount {
 			s.sortEntries(scratch[start:end], entries)
 		}

@@ -67,13 +67,15 @@ func TestWriteViewKeepsTheLatestRowOfEachKeyInOrder(t *testing.T) {
 			var sorter Sorter
 			defer sorter.Free()
 			for _, rowCount := range []int{1, 2, 30, 700, 20_000} {
-				rows, expected := NewTable(test.table.GetKind(), 1<<20), map[string]string{}
+				arena := NewArena(256 << 10) // The most rows outgrow it.
+				rows, other, expected := arena.NewTable(test.table.GetKind()), arena.NewTable(state.RecordKind), map[string]string{}
 				for i := range rowCount {
 					key, value := test.drawKey(), strconv.Itoa(i)
 					if test.table.GetKind() == state.IndexKind {
 						value = ""
 					}
 					rows.Put(key, []byte(value))
+					other.Put(key, key)
 					expected[string(key)] = value
 				}
 				var cursor sstable.Cursor
@@ -87,7 +89,7 @@ func TestWriteViewKeepsTheLatestRowOfEachKeyInOrder(t *testing.T) {
 				if isValid || err != nil {
 					t.Fatalf("%d rows: the file continues with %x, or fails: %v", rowCount, cursor.Key, err)
 				}
-				rows.Free()
+				arena.Free()
 			}
 		})
 	}
@@ -127,8 +129,9 @@ func BenchmarkWriteView(b *testing.B) {
 		}},
 	} {
 		b.Run(name, func(b *testing.B) {
-			rows, sorter := NewTable(test.table.GetKind(), 64<<20), new(Sorter)
-			defer rows.Free()
+			arena, sorter := NewArena(64<<20), new(Sorter)
+			rows := arena.NewTable(test.table.GetKind())
+			defer arena.Free()
 			defer sorter.Free()
 			for number := range rowCount {
 				rows.Put(test.drawRow(number))

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -23,28 +24,33 @@ const (
 	// RowOverhead is the memory that a row takes besides its key and value.
 	RowOverhead = rowHeaderSize + 4
 	// EntrySize is the memory that a key of an index table takes.
-	EntrySize = 16
+	EntrySize        = 16
+	entriesPerExtent = extentSize / EntrySize
 	// maxCatchUpCount bounds the rows that a reader indexes while it holds the mutex.
 	maxCatchUpCount = 512
 )
 
-// View is the first rows of a Table, numbered in the order of their writes. It is valid until Reset or Free.
+// View is the first rows of a Table, numbered in the order of their writes. It is valid until its Arena's Reset or Free.
 type View struct {
 	table *Table
-	// An index table has entries and dictionary. Any other has data and offsets.
-	data       []byte
-	offsets    []uint32
-	entries    []sstable.Entry
-	dictionary sstable.Dictionary
+	// data is the memory of the table's Arena, and size is the sum of the results of Put.
+	data []byte
+	size int
+	// offsets ascend, and locate the rows of a table other than an index.
+	offsets []uint32
+	// An index table has entryCount entries, which fill the extents at entryOffsets.
+	entryOffsets []uint32
+	entryCount   int
+	dictionary   sstable.Dictionary
 }
 
 // Table is written by one goroutine, which alone may use the embedded View or copy it.
 type Table struct {
 	View
-	kind     state.Kind
-	capacity int
-	// preparedSize is the size of data above which Put calls prepareData.
-	preparedSize int
+	kind  state.Kind
+	arena *Arena
+	// The table's current extents are unused from freeStart to freeEnd.
+	freeStart, freeEnd int
 	// middleIndexes is the inverse of dictionary, and lastMiddleIndex is its most recent result, for lastMiddleWord.
 	middleIndexes   map[string]int
 	lastMiddleIndex int
@@ -57,12 +63,16 @@ type Table struct {
 	order  keyOrder
 }
 
-// NewTable returns a table that holds about capacity bytes without copying. Only the used memory is resident.
-func NewTable(kind state.Kind, capacity int) *Table {
-	t := &Table{kind: kind, capacity: capacity, middleIndexes: map[string]int{}}
-	t.table = t
+// NewTable returns an empty table in the arena.
+func (a *Arena) NewTable(kind state.Kind) *Table {
+	t := &Table{kind: kind, arena: a, middleIndexes: map[string]int{}}
+	t.table, t.data = t, a.memory
+	a.tables = append(a.tables, t)
 	return t
 }
+
+// getCapacity returns the size up to which the table grows without copying.
+func (t *Table) getCapacity() int { return len(t.arena.original) }
 
 // growSlice returns a copy of slice with room for count more elements, and adds the original to outgrown.
 func growSlice[T any](slice []T, count int, outgrown *[]func()) []T {
@@ -76,37 +86,25 @@ func (t *Table) Put(key, value []byte) (size int) {
 		t.putEntry(key)
 		return EntrySize
 	}
-	offset := len(t.data)
-	end := offset + rowHeaderSize + len(key) + len(value)
-	if len(key) > math.MaxUint16 || end > math.MaxUint32 {
-		panic(fmt.Sprintf("memtable: a key of %d bytes or a table of %d bytes exceeds its limit", len(key), end))
+	if len(key) > math.MaxUint16 {
+		panic(fmt.Sprintf("memtable: a key of %d bytes exceeds the limit of %d", len(key), math.MaxUint16))
 	}
-	if end > t.preparedSize {
-		t.prepareData(end)
+	rowSize := rowHeaderSize + len(key) + len(value)
+	if rowSize > t.freeEnd-t.freeStart {
+		t.freeStart, t.freeEnd = t.arena.takeExtents(rowSize)
 	}
 	if len(t.offsets) == cap(t.offsets) {
-		t.offsets = growSlice(t.offsets, t.capacity/EntrySize+1, &t.outgrown)
+		t.offsets = growSlice(t.offsets, t.getCapacity()/EntrySize+1, &t.outgrown)
 	}
-	t.data, t.offsets = t.data[:end], append(t.offsets, uint32(offset))
-	row := t.data[offset:]
+	row := t.data[t.freeStart:][:rowSize]
+	size = RowOverhead + len(key) + len(value)
+	t.offsets, t.freeStart, t.size = append(t.offsets, uint32(t.freeStart)), t.freeStart+rowSize, t.size+size
 	cpucache.PrefetchAhead(row)
 	binary.LittleEndian.PutUint16(row, uint16(len(key)))
 	binary.LittleEndian.PutUint32(row[2:], uint32(len(value)))
 	copy(row[rowHeaderSize:], key)
 	copy(row[rowHeaderSize+len(key):], value)
-	return RowOverhead + len(key) + len(value)
-}
-
-// prepareData makes room for size bytes of rows.
-func (t *Table) prepareData(size int) {
-	if size > cap(t.data) {
-		t.data = growSlice(t.data, t.capacity+size-len(t.data), &t.outgrown)
-	}
-	if size < offheap.HugePageSize/2 { // Most tables stay small.
-		t.preparedSize = min(offheap.HugePageSize/2, cap(t.data))
-	} else {
-		t.preparedSize = min(offheap.PopulateAhead(t.data, size), cap(t.data))
-	}
+	return size
 }
 
 func (t *Table) putEntry(key []byte) {
@@ -117,11 +115,13 @@ func (t *Table) putEntry(key []byte) {
 	if middleWord != t.lastMiddleWord || len(t.dictionary) == 0 || len(middle) != min(len(t.dictionary[0]), 8) {
 		t.lastMiddleIndex, t.lastMiddleWord = t.findOrAddMiddle(middle), middleWord
 	}
-	if len(t.entries) == cap(t.entries) {
-		t.entries = growSlice(t.entries, t.capacity/EntrySize+1, &t.outgrown)
+	if t.freeStart == t.freeEnd {
+		t.freeStart, t.freeEnd = t.arena.takeExtents(extentSize)
+		t.entryOffsets = append(t.entryOffsets, uint32(t.freeStart))
 	}
 	suffix := uint64(t.lastMiddleIndex)<<32 | uint64(binary.BigEndian.Uint32(key[end:]))
-	t.entries = append(t.entries, sstable.Entry{Hash: binary.BigEndian.Uint64(key), Suffix: suffix})
+	*t.getEntryAt(t.freeStart) = sstable.Entry{Hash: binary.BigEndian.Uint64(key), Suffix: suffix}
+	t.freeStart, t.entryCount, t.size = t.freeStart+EntrySize, t.entryCount+1, t.size+EntrySize
 }
 
 func (t *Table) findOrAddMiddle(middle []byte) int {
@@ -136,34 +136,44 @@ func (t *Table) findOrAddMiddle(middle []byte) int {
 	return len(t.dictionary) - 1
 }
 
-// GetSize returns the sum of the results of Put.
-func (t *Table) GetSize() int {
-	return len(t.data) + (RowOverhead-rowHeaderSize)*len(t.offsets) + EntrySize*len(t.entries)
-}
-
-// Reset empties the table and keeps its memory, because the first access to a page is expensive.
-func (t *Table) Reset() {
+func (t *Table) reset() {
 	for _, free := range slices.Concat(t.outgrown, t.chains.outgrown) {
 		free()
 	}
-	t.View = View{table: t, data: t.data[:0], offsets: t.offsets[:0], entries: t.entries[:0]}
-	t.outgrown, t.order = nil, keyOrder{}
+	t.View = View{table: t, data: t.arena.memory, offsets: t.offsets[:0], entryOffsets: t.entryOffsets[:0]}
+	t.freeStart, t.freeEnd, t.outgrown, t.order = 0, 0, nil, keyOrder{}
 	clear(t.middleIndexes)
 	t.chains.reset()
 }
 
-// Free releases the table's memory.
-func (t *Table) Free() {
-	t.Reset()
-	offheap.FreeSlice(t.data)
+// free follows reset.
+func (t *Table) free() {
 	offheap.FreeSlice(t.offsets)
-	offheap.FreeSlice(t.entries)
 	offheap.FreeSlice(t.chains.heads)
 	offheap.FreeSlice(t.chains.previous)
 }
 
 // CountRows includes hidden rows.
-func (v *View) CountRows() int { return len(v.offsets) + len(v.entries) }
+func (v *View) CountRows() int { return len(v.offsets) + v.entryCount }
+
+// GetSize returns the sum of the results of Put.
+func (v *View) GetSize() int { return v.size }
+
+func (v *View) getEntryAt(offset int) *sstable.Entry {
+	return (*sstable.Entry)(unsafe.Pointer((*[EntrySize]byte)(v.data[offset:])))
+}
+
+func (v *View) getEntry(number uint32) *sstable.Entry {
+	return v.getEntryAt(int(v.entryOffsets[number/entriesPerExtent] + number%entriesPerExtent*EntrySize))
+}
+
+// listEntries returns all entries in consecutive parts, which must not be changed.
+func (v *View) listEntries() (parts [][]sstable.Entry) {
+	for i, offset := range v.entryOffsets {
+		parts = append(parts, unsafe.Slice(v.getEntryAt(int(offset)), min(v.entryCount-i*entriesPerExtent, entriesPerExtent)))
+	}
+	return parts
+}
 
 func (v *View) getKey(number uint32) []byte { return v.getKeyAt(v.offsets[number]) }
 

@@ -1,6 +1,7 @@
 package offheap
 
 import (
+	"context"
 	"sync"
 	"unsafe"
 
@@ -28,6 +29,22 @@ type chunkPool struct {
 
 var pool chunkPool
 
+// mapRegion requires the mutex. Afterwards the region has room for a chunk.
+func (p *chunkPool) mapRegion() {
+	if len(p.region) == cap(p.region) {
+		p.region, p.populateAt = AllocateSlice[byte](regionSize)[:0], 2*HugePageSize
+	}
+}
+
+// PrefaultChunks moves the first chunks, which have the hottest rows, to huge pages.
+func PrefaultChunks(ctx context.Context) {
+	pool.mutex.Lock()
+	pool.mapRegion()
+	region := pool.region
+	pool.mutex.Unlock()
+	Prefault(ctx, region[:4*HugePageSize])
+}
+
 func (p *chunkPool) takeChunk() (chunk unsafe.Pointer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -37,9 +54,7 @@ func (p *chunkPool) takeChunk() (chunk unsafe.Pointer) {
 			return chunk
 		}
 	}
-	if len(p.region) == cap(p.region) {
-		p.region, p.populateAt = AllocateSlice[byte](regionSize)[:0], 2*HugePageSize
-	}
+	p.mapRegion()
 	start := len(p.region)
 	if p.region = p.region[:start+ChunkSize]; start >= p.populateAt {
 		p.populateAt = PopulateAhead(p.region, start)

@@ -1,6 +1,7 @@
 package offheap
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -29,16 +30,25 @@ func runInOrder(operation func()) {
 	}()
 }
 
-// PopulateHugePages makes memory resident without changing it. memory is a part of a result of AllocateSlice.
+// PopulateHugePages makes memory resident without changing it.
 func PopulateHugePages[T any](memory []T) {
-	start := unsafe.Pointer(unsafe.SliceData(memory))
-	size, skippedSize := len(memory)*int(unsafe.Sizeof(*new(T))), int(-uintptr(start)%HugePageSize)
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(memory))), len(memory)*int(unsafe.Sizeof(*new(T))))
 	// Each call keeps mmap from running, so it has only one page.
-	for offset := skippedSize; offset+HugePageSize <= size; offset += HugePageSize {
-		page := unsafe.Slice((*byte)(unsafe.Add(start, offset)), HugePageSize)
+	for page := range slices.Chunk(getHugePages(bytes), HugePageSize) {
 		_ = unix.Madvise(page, unix.MADV_HUGEPAGE) // The kernel may lack either feature.
 		_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE)
 	}
+}
+
+// getHugePages returns the part of memory that fills whole huge pages.
+func getHugePages(memory []byte) []byte {
+	memory = memory[min(int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%HugePageSize), len(memory)):]
+	return memory[:len(memory)&^(HugePageSize-1)]
+}
+
+// DiscardPages returns the whole huge pages in memory to the kernel. memory is a part of a result of AllocateSlice.
+func DiscardPages(memory []byte) {
+	_ = unix.Madvise(getHugePages(memory), unix.MADV_DONTNEED) // After an error it only stays resident.
 }
 
 // PopulateAhead prepares a result of AllocateSlice that is filled in ascending order. It starts to populate the huge page

@@ -12,13 +12,21 @@ import (
 // heap target, untouched capacity costs no memory, and FreeSlice returns it to the kernel at once.
 const minMappedSize = 64 << 10
 
+// getMappedSize rounds a large size up, because the kernel aligns only a mapping of whole huge pages.
+func getMappedSize(size int) int {
+	if size > HugePageSize {
+		size += -size & (HugePageSize - 1)
+	}
+	return size
+}
+
 // AllocateSlice returns length zero elements, for FreeSlice to release. T must not contain pointers.
 func AllocateSlice[T any](length int) []T {
 	size := length * int(unsafe.Sizeof(*new(T)))
 	if size < minMappedSize {
 		return make([]T, length)
 	}
-	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	data, err := unix.Mmap(-1, 0, getMappedSize(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("offheap: map %d bytes of memory: %v", size, err))
 	}
@@ -41,7 +49,7 @@ func FreeSlice[T any](slice []T) {
 	}
 	// Unmapping waits for every core that runs the process, for up to 10 ms in a busy virtual machine.
 	runInOrder(func() {
-		if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
+		if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), getMappedSize(size))); err != nil {
 			panic(fmt.Sprintf("offheap: unmap %d bytes of memory: %v", size, err))
 		}
 	})

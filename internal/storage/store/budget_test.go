@@ -3,7 +3,11 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,15 +39,46 @@ func TestRowCacheShrinksAndGrowsWithoutLosingWrites(t *testing.T) {
 	}
 }
 
-func TestBufferIsReusedOnlyWhileItsTablesFitBudget(t *testing.T) {
+func TestCheckpointsReuseTwoBuffersUnlessReadHoldsOne(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), Options{})
-	for i, table := range []state.Table{state.Charges, state.Charges, state.Charges, state.Charges, state.Outcomes} {
-		buffer := store.active
-		store.Put(table, formatAccountKey(i), make([]byte, store.directory.budget.bufferSize*9/10))
+	store.PrefaultBuffers()
+	resume, isRead := make(chan struct{}), false
+	for i, table := range []state.Table{state.Charges, state.Outcomes, state.Charges, state.Outcomes, state.Charges} {
+		if isPermanent := slices.Contains(store.permanentBuffers[:], store.active); isPermanent != (i != 4) {
+			t.Fatalf("isPermanent is %t before checkpoint %d", isPermanent, i+1)
+		}
+		key, value := formatAccountKey(i), bytes.Repeat([]byte{byte(i)}, store.directory.budget.bufferSize*9/10)
+		store.Put(table, key, value)
+		if i == 2 {
+			store.startBackgroundRead(store.directory.longReadSlots, func(r state.Reader) {
+				<-resume
+				if actual, _ := r.Get(table, key); !bytes.Equal(actual, value) {
+					t.Error("a later write changed the buffer of a running read")
+				}
+			}, func(bool) { isRead = true })
+		}
 		startCheckpoint(store, state.Checkpoint{Index: uint64(i + 1)})
 		waitForSave(store)
-		if isReused := store.spare == buffer; isReused != (table == state.Charges) {
-			t.Fatalf("isReused is %t after checkpoint %d, which filled table %d", isReused, i+1, table)
+	}
+	for close(resume); !isRead; runtime.Gosched() {
+		store.Poll()
+	}
+}
+
+func TestCheckpointRateFollowsFasterBufferAndEndsOnRequest(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem(), Options{})
+	getRate := store.paceCheckpoint(1000 * time.Hour)
+	idleRate := getRate()
+	store.Put(state.Charges, formatAccountKey(0), make([]byte, store.checkpointSize/2))
+	store.NeedsCheckpoint()
+	if rate := getRate(); rate < 100*idleRate || math.IsInf(rate, 1) {
+		t.Errorf("the rate rose from %g to %g when the next buffer was half full", idleRate, rate)
+	}
+	store.HurryCheckpoints()
+	for i, expected := range []bool{true, true, false} {
+		if isUnpaced := math.IsInf(getRate(), 1); isUnpaced != expected {
+			t.Errorf("isUnpaced is %t for checkpoint %d since HurryCheckpoints", isUnpaced, i)
 		}
+		getRate = store.paceCheckpoint(time.Hour)
 	}
 }

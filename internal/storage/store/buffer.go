@@ -1,35 +1,46 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/memtable"
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
 )
 
-// maxKeptPercent ends the reuse of a buffer whose tables were each large at another time, as after an import.
+// maxKeptPercent of its budget covers a buffer's unused extents and its last entry, but not a late checkpoint.
 const maxKeptPercent = 110
+
+// usualCheckoutSize is about the least that a checkout adds to a buffer, for each row of its largest table.
+const usualCheckoutSize = 110
 
 // writeBuffer has the writes between two checkpoints.
 type writeBuffer struct {
+	arena     *memtable.Arena
 	tables    [state.TableCount]*memtable.Table
 	size      int
 	startedAt time.Time
-	// peakSizes is the memory that each table has kept from the buffer's earlier uses.
-	peakSizes [state.TableCount]int
 	// referenceCount counts the store and its background reads. Only the store's goroutine changes it.
 	referenceCount int
 }
 
-// takeBuffer returns an empty buffer with one reference.
-func (s *Store) takeBuffer() *writeBuffer {
-	buffer := s.spare
-	s.spare = nil
-	if buffer == nil {
-		buffer = new(writeBuffer)
-		for table := range state.TableCount {
-			buffer.tables[table] = memtable.NewTable(table.GetKind(), 2*s.directory.budget.bufferSize)
-		}
+func (t *tree) getKeptSize() int { return t.directory.budget.bufferSize * maxKeptPercent / 100 }
+
+func (t *tree) newBuffer() *writeBuffer {
+	buffer := &writeBuffer{arena: memtable.NewArena(2 * t.directory.budget.bufferSize)}
+	for table := range state.TableCount {
+		buffer.tables[table] = buffer.arena.NewTable(table.GetKind())
+	}
+	return buffer
+}
+
+// takeBuffer returns an empty buffer with one reference. It is a temporary one if a read still uses the previous one.
+func (s *Store) takeBuffer() (buffer *writeBuffer) {
+	if i := slices.IndexFunc(s.permanentBuffers[:], func(b *writeBuffer) bool { return b.referenceCount == 0 }); i >= 0 {
+		buffer = s.permanentBuffers[i]
+	} else {
+		buffer = s.newBuffer()
 	}
 	buffer.size, buffer.startedAt, buffer.referenceCount = 0, time.Now(), 1
 	return buffer
@@ -43,29 +54,25 @@ func (s *Store) releaseBuffer(buffer *writeBuffer) {
 	buffer.referenceCount--
 	switch {
 	case buffer.referenceCount > 0:
-	case s.spare == nil && buffer.updatePeakSizes() <= max(s.directory.budget.bufferSize, buffer.size)*maxKeptPercent/100:
-		for _, table := range buffer.tables {
-			table.Reset()
-		}
-		s.spare = buffer
+	case slices.Contains(s.permanentBuffers[:], buffer):
+		buffer.arena.Reset(s.getKeptSize())
 	default:
-		buffer.free()
+		buffer.arena.Free()
 	}
 }
 
-// updatePeakSizes returns their sum.
-func (b *writeBuffer) updatePeakSizes() (totalSize int) {
-	for i, table := range b.tables {
-		b.peakSizes[i] = max(b.peakSizes[i], table.GetSize())
-		totalSize += b.peakSizes[i]
-	}
-	return totalSize
-}
-
-func (b *writeBuffer) free() {
-	for _, table := range b.tables {
-		table.Free()
-	}
+// PrefaultBuffers starts to make the write buffers resident, so that the first peak does not pay for their page faults.
+func (s *Store) PrefaultBuffers() {
+	s.startTask(func() {
+		for _, buffer := range s.permanentBuffers {
+			s.directory.prefaultMutex.Lock()
+			offheap.Prefault(s.ctx, buffer.arena.GetMemory()[:s.getKeptSize()])
+			s.directory.prefaultMutex.Unlock()
+		}
+		s.sorterMutex.Lock()
+		defer s.sorterMutex.Unlock()
+		s.sorter.Reserve(s.directory.budget.bufferSize / usualCheckoutSize)
+	})
 }
 
 // setBuffers replaces the buffers, without changing their reference counts. frozen may be nil.

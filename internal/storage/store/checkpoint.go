@@ -11,25 +11,37 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-// checkpointSpeedup is the rate at which a buffer is saved, over the rate at which it was filled.
-const checkpointSpeedup = 2
+// checkpointSpeedup is the rate at which a buffer is saved, over the rate at which it or its successor is filled.
+// A higher one raises the tail latency of a node without spare cores (journal/decisions/storage/checkpoint-pacing.md).
+const checkpointSpeedup = 1.3
+
+// minRateWindow spans several batches of entries.
+const minRateWindow = 100 * time.Millisecond
 
 // startBuffer draws each buffer's size, so that the replicas of a group do not write their checkpoints at the same time.
 func (s *Store) startBuffer(frozen *writeBuffer) {
 	s.setBuffers(s.takeBuffer(), frozen)
+	s.activeSize.Store(0)
 	s.checkpointSize = s.directory.budget.bufferSize - rand.IntN(s.directory.budget.bufferSize/4+1)
 }
 
 // NeedsCheckpoint implements state.Store. While a checkpoint is late, the buffer may exceed its size by half.
 func (s *Store) NeedsCheckpoint() bool {
+	s.activeSize.Store(int64(s.active.size))
 	if !s.isSaving {
 		return s.active.size >= s.checkpointSize
 	}
-	if s.active.size >= s.checkpointSize {
-		s.isSaveUrgent.Store(true)
-	}
 	return s.active.size >= s.directory.budget.bufferSize*3/2
 }
+
+// HurryCheckpoints ends the pacing of the current checkpoint and of the next one, for which a repair or a peer waits.
+func (s *Store) HurryCheckpoints() {
+	s.isNextSaveUrgent.Store(true)
+	s.isSaveUrgent.Store(true)
+}
+
+// GetUnsavedSize returns about the bytes written since the last checkpoint started.
+func (s *Store) GetUnsavedSize() int64 { return s.activeSize.Load() }
 
 // IsSaving implements state.Store.
 func (s *Store) IsSaving() bool { return s.isSaving }
@@ -57,40 +69,56 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 	checkpoint.Metadata = bytes.Clone(checkpoint.Metadata)
 	s.rows.FlushDirtyRows()
 	buffer, baseIndex, spans := s.active, s.checkpoint.Index, s.takeWrittenSpans(checkpoint.Index)
-	rate := max(minTaskRate, checkpointSpeedup*s.recordUsage(buffer))
-	s.isSaveUrgent.Store(s.isBuilding)
-	getRate := func() float64 {
-		if s.isSaveUrgent.Load() {
-			return math.Inf(1)
-		}
-		return rate
-	}
+	s.startBuffer(buffer)
+	getRate := s.paceCheckpoint(s.recordUsage(buffer))
 	s.startSaving(func() error { return s.saveBuffer(buffer, checkpoint, baseIndex, &spans, getRate) }, func() {
 		s.checkpoint = checkpoint
 		s.setBuffers(s.active, nil)
 		s.releaseBuffer(buffer)
 	})
-	s.startBuffer(buffer)
 }
 
-// recordUsage publishes how each table was used while buffer was active. It returns the rows written per second.
-func (s *Store) recordUsage(buffer *writeBuffer) (totalRate float64) {
-	duration := max(time.Since(buffer.startedAt), time.Millisecond)
+// paceCheckpoint returns a function that gives the buffers per second at which to save one that took fillTime to fill.
+func (s *Store) paceCheckpoint(fillTime time.Duration) (getRate func() float64) {
+	s.isSaveUrgent.Store(s.isBuilding)
+	if s.isNextSaveUrgent.Swap(false) {
+		s.isSaveUrgent.Store(true)
+	}
+	startedAt, checkpointSize := time.Now(), float64(s.checkpointSize)
+	return func() float64 {
+		activeShare := float64(s.activeSize.Load()) / checkpointSize
+		if activeShare >= 1 || s.isSaveUrgent.Load() {
+			return math.Inf(1)
+		}
+		// When a peak starts, the next buffer fills much faster.
+		return checkpointSpeedup * max(1/fillTime.Seconds(), activeShare/max(time.Since(startedAt), minRateWindow).Seconds())
+	}
+}
+
+// recordUsage publishes how each table was used while buffer was active. It returns how long that was.
+func (s *Store) recordUsage(buffer *writeBuffer) (duration time.Duration) {
+	duration = max(time.Since(buffer.startedAt), time.Millisecond)
 	for table := range state.TableCount {
 		rate := float64(buffer.tables[table].CountRows()) / duration.Seconds()
 		s.writeRates[table].Store(int64(rate))
 		s.isReadOften[table].Store(s.wasRead[table])
-		totalRate += rate
 	}
 	clear(s.wasRead[:])
-	return totalRate
+	return duration
 }
 
-// saveBuffer durably and atomically adds buffer and checkpoint.
+// saveBuffer durably and atomically adds buffer and checkpoint. getRate returns buffers per second.
 func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, baseIndex uint64, spans *[state.TableCount]logSpan, getRate func() float64) error {
+	s.sorterMutex.Lock()
+	defer s.sorterMutex.Unlock()
 	var files []*file
 	defer func() { releaseFiles(files) }()
 	table := state.Table(0)
+	// Each table's share of the time is that of its bytes, because a record costs several index entries.
+	getRowRate := func() float64 {
+		view := &buffer.tables[table].View
+		return max(minTaskRate, getRate()*float64(buffer.size)*float64(view.CountRows())/float64(view.GetSize()))
+	}
 	writeRemainingTables := func(task *background.Task) error {
 		for ; table < state.TableCount; table++ {
 			view := &buffer.tables[table].View
@@ -109,7 +137,7 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, bas
 		if err := s.initializeManifests(); err != nil {
 			return err
 		}
-		return s.directory.background.RunTask(s.ctx, getRate, writeRemainingTables)
+		return s.directory.background.RunTask(s.ctx, getRowRate, writeRemainingTables)
 	})
 	if err != nil {
 		return err

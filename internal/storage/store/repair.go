@@ -83,6 +83,7 @@ type fileRepair struct {
 	tree       *tree
 	request    repairRequest
 	span       logSpan
+	arena      *memtable.Arena
 	rows       *memtable.Table
 	bufferSize int
 	patches    []*file
@@ -97,12 +98,13 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 		return err
 	}
 	defer v.release()
+	arena := memtable.NewArena(patchCapacity)
+	defer arena.Free()
 	r := &fileRepair{
-		tree: t, span: damaged.logSpan, rows: memtable.NewTable(damaged.table.GetKind(), patchCapacity),
+		tree: t, span: damaged.logSpan, arena: arena, rows: arena.NewTable(damaged.table.GetKind()),
 		request: repairRequest{table: damaged.table, baseIndex: damaged.baseIndex, minIndex: damaged.lastIndex, maxIndex: appliedIndex},
 		reader:  reader{version: v, onWork: ignoreWork},
 	}
-	defer r.rows.Free()
 	defer func() { releaseFiles(r.patches) }()
 	salvage := damaged.Salvage()
 	if fetched, err := r.fetchLostRanges(damaged, salvage.LostRanges, sources); err != nil {
@@ -206,6 +208,6 @@ func (r *fileRepair) writePatch() error {
 		return err
 	}
 	r.patches, r.bufferSize = append(r.patches, patch), 0
-	r.rows.Reset()
+	r.arena.Reset(patchCapacity)
 	return nil
 }

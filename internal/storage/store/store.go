@@ -15,8 +15,10 @@ import (
 type Store struct {
 	*tree
 	checkpoint state.Checkpoint
-	// frozen is the buffer that a checkpoint is saving, or nil. spare is an empty one, or nil.
-	active, frozen, spare *writeBuffer
+	// frozen is the buffer that a checkpoint is saving, or nil.
+	active, frozen *writeBuffer
+	// permanentBuffers keep their memory until close.
+	permanentBuffers [2]*writeBuffer
 	// checkpointSize is the size of active at which NeedsCheckpoint is true.
 	checkpointSize int
 	rows           *rowcache.Cache
@@ -40,9 +42,12 @@ type Store struct {
 	isSaving bool
 	// saveError is set only when the store closes, or in BuildStore.
 	saveError error
-	// isSaveUrgent ends the pacing of the current checkpoint.
-	isSaveUrgent atomic.Bool
-	sorter       memtable.Sorter
+	// isSaveUrgent ends the pacing of the current checkpoint, and isNextSaveUrgent that of the next one.
+	isSaveUrgent, isNextSaveUrgent atomic.Bool
+	// activeSize is the size of active at the last call of NeedsCheckpoint.
+	activeSize  atomic.Int64
+	sorterMutex sync.Mutex
+	sorter      memtable.Sorter
 
 	// loadCount counts the running loads. blockedLoads need damaged data, and are repeated on the next version.
 	loadCount    int
@@ -57,7 +62,7 @@ type Store struct {
 var _ state.Store = (*Store)(nil)
 
 func newStore(t *tree) *Store {
-	s := &Store{tree: t}
+	s := &Store{tree: t, permanentBuffers: [2]*writeBuffer{t.newBuffer(), t.newBuffer()}}
 	s.inlineReader = newInlineReader(s)
 	s.resetContents()
 	return s
@@ -96,8 +101,8 @@ func (s *Store) mustAcquireCurrent() *version {
 func (s *Store) close() {
 	s.tree.close()
 	s.releaseContents()
-	if s.spare != nil {
-		s.spare.free()
+	for _, buffer := range s.permanentBuffers {
+		buffer.arena.Free()
 	}
 	s.sorter.Free()
 }

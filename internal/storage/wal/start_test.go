@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -19,7 +20,11 @@ type testMachine struct {
 
 func newTestMachine(t *testing.T) *testMachine {
 	t.Cleanup(watermark.RemoveObsoleteStores)
-	return &testMachine{t, rand.Text(), []string{"", t.TempDir(), t.TempDir(), t.TempDir()}}
+	// RemoveObsoleteStores keeps the marks of a run directory in any other file system.
+	parent, err := os.MkdirTemp("/dev/shm", "checkoutdb-test-")
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, os.RemoveAll(parent)) })
+	return &testMachine{t, rand.Text(), []string{"", parent + "/1", parent + "/2", parent + "/3"}}
 }
 
 // runNode returns the state at the start. With isServing, the node then stores an entry as a verified member.

@@ -23,10 +23,11 @@ func BenchmarkAddRecord(b *testing.B) {
 		record := schema.Record{Attempt: schema.AttemptID{Term: 3, Sequence: 1<<46 + uint64(i)}, CreatedAt: 1 << 40, Request: request.Append(nil)}
 		records[i] = record.Append(nil)
 	}
+	arena := memtable.NewArena(64 << 20)
+	b.Cleanup(arena.Free)
 	var buffers [state.TableCount]*memtable.Table
 	for _, table := range []state.Table{state.Outcomes, state.Events, state.KeyIndex, state.CustomerIndex} {
-		buffers[table] = memtable.NewTable(table.GetKind(), 64<<20)
-		b.Cleanup(buffers[table].Free)
+		buffers[table] = arena.NewTable(table.GetKind())
 	}
 	table := NewTable(func(table state.Table, key, value []byte) { buffers[table].Put(key, value) }, 1)
 	for i := 1; b.Loop(); i++ {
@@ -34,10 +35,8 @@ func BenchmarkAddRecord(b *testing.B) {
 		if i%entrySize == 0 {
 			table.FinishEntry(uint64(i))
 		}
-		for j := 0; i%bufferedCount == 0 && j < len(buffers); j++ {
-			if buffers[j] != nil {
-				buffers[j].Reset()
-			}
+		if i%bufferedCount == 0 {
+			arena.Reset(64 << 20)
 		}
 	}
 }

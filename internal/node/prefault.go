@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"runtime/metrics"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
+)
+
+// The first access to a page can take 13 µs in a virtual machine, and a peak's first seconds fill 400 MiB. So a node
+// makes that memory resident beforehand (journal/decisions/storage/prefaulting.md).
+const (
+	// minPrefaultDataBytes of rows distinguish a cluster that may get a peak from a trial, which stays small.
+	minPrefaultDataBytes  = 512 << 10
+	prefaultCheckInterval = 250 * time.Millisecond
+	maxPrefaultStepBytes  = 96 << 20
+	// minAllocatedBytes per sample fill minHeapGoal within 2 minutes. After that time the runtime would collect anyway,
+	// and release the pages that the cycle had not used.
+	minAllocatedBytes = 2 << 20
+)
+
+func (n *node) isWorthPrefaulting() bool {
+	var dataBytes int64
+	for _, s := range n.stores {
+		dataBytes += int64(s.byteCount.Load()) + s.GetUnsavedSize()
+	}
+	return dataBytes >= minPrefaultDataBytes
+}
+
+func (n *node) prefaultMemory(ctx context.Context) {
+	for !n.isWorthPrefaulting() {
+		if background.Sleep(ctx, prefaultCheckInterval) != nil {
+			return
+		}
+	}
+	offheap.CollapseProgram(ctx)
+	offheap.PrefaultChunks(ctx)
+	for _, s := range n.stores {
+		if s.group.Kind == layout.Order || s.group.Kind == layout.Payment { // The others write little.
+			s.PrefaultBuffers()
+		}
+	}
+}
+
+func readResidentHeapBytes() (residentBytes int64) {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		residentBytes += int64(sample.Value.Uint64())
+	}
+	return residentBytes
+}
+
+// prefaultHeap keeps minHeapGoal resident, after recentBytes of allocations in this sample. It returns what it has allocated.
+func prefaultHeap(ctx context.Context, recentBytes int64) (garbageBytes int64) {
+	// A collection starts before the goal.
+	if residentBytes := readResidentHeapBytes(); residentBytes < minHeapGoal*3/4 {
+		garbageBytes = min(minHeapGoal*7/8-residentBytes, maxPrefaultStepBytes)
+		offheap.PrefaultHeap(ctx, int(garbageBytes))
+	} else {
+		garbageBytes = max(minAllocatedBytes-recentBytes, 0)
+		offheap.CycleHeap(int(garbageBytes))
+	}
+	return garbageBytes
+}
