@@ -24,6 +24,15 @@ type appendStream struct {
 	// creditBytes is as of creditedIndex, the group's deliveredIndex at the last Flush; see getPacedBytes.
 	creditBytes   int
 	creditedIndex uint64
+	// fragments follow sentIndex.
+	fragments outgoingFragments
+}
+
+// moveTo sets sentIndex.
+func (s *appendStream) moveTo(index uint64) {
+	if index != s.sentIndex {
+		s.sentIndex, s.fragments = index, outgoingFragments{}
+	}
 }
 
 // queueAppend takes an append of the current leadership.
@@ -43,7 +52,7 @@ func (g *raftGroup) queueAppend(member int, m *pb.Message) {
 			g.set.deferral.appendingGroup = g
 		}
 	case len(m.Entries) > 0 && g.log.countBytes(m.GetIndex(), lastIndex) <= minWindowBytes:
-		s.sentIndex = m.GetIndex() // Until a follower's first answer, raft repeats its append for each heartbeat.
+		s.moveTo(m.GetIndex()) // Until a follower's first answer, raft repeats its append for each heartbeat.
 		// If earlier entries were lost, they fill the catch-up's window until a rejection, so that append would never leave.
 		s.needsProbe = s.needsProbe || s.isCatchingUp && s.acknowledgedIndex < s.sentIndex
 	// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
@@ -61,7 +70,8 @@ func (g *raftGroup) observeAppendResponse(member int, m *pb.Message) {
 		*s = appendStream{}
 	default:
 		s.acknowledgedIndex, s.unacknowledgedTicks = max(s.acknowledgedIndex, m.GetIndex()), 0
-		s.sentIndex, s.dueIndex = max(s.sentIndex, m.GetIndex()), max(s.dueIndex, m.GetIndex())
+		s.moveTo(max(s.sentIndex, m.GetIndex()))
+		s.dueIndex = max(s.dueIndex, m.GetIndex())
 		g.set.deferral.observeAcknowledgement(g, member, m.GetIndex())
 	}
 }
@@ -90,6 +100,9 @@ func (s *replicaSet) flushAppends(now time.Time) time.Time {
 			}
 			if stream.needsProbe {
 				g.sendAppend(member, 0)
+				if stream.fragments.countInflightBytes() > 0 {
+					g.sendFragment(member, 0)
+				}
 			}
 		}
 	}
@@ -116,22 +129,26 @@ func (g *raftGroup) sendAppend(member, maxBytes int) int {
 	if maxBytes > 0 {
 		count = max(sort.Search(int(s.dueIndex-index), func(i int) bool { return g.log.countBytes(index, index+uint64(i)+1) > maxBytes }), 1)
 	}
+	g.sendPayload(member, g.encodeAppend(s, count))
 	s.sentIndex, s.needsProbe = index+uint64(count), false
-	key := appendKey{s.term, index, g.log.state.Commit, count}
-	if key != g.lastAppend { // Followers that get the same append share its payload.
-		logTerm, _ := g.log.Term(index) // flushAppends has checked that the log has it.
-		g.lastAppend, g.lastAppendPayload = key, g.encodeWithHistory(&pb.Message{
-			Type: pb.MsgApp.Enum(), Term: &key.term, LogTerm: &logTerm, Index: &key.index, Commit: &key.commit,
-			Entries: g.log.entries[index-g.log.base.Index:][:count],
-		})
-	}
-	g.sendPayload(member, g.lastAppendPayload)
 	if count == 0 {
 		g.lastAppend = appendKey{} // A later probe needs a current trailer.
 	} else {
 		g.peers[member].appendTick = g.host.tickCount
 	}
 	return g.log.countBytes(index, s.sentIndex)
+}
+
+// encodeAppend takes count entries after s.sentIndex. Followers that get the same append share its payload.
+func (g *raftGroup) encodeAppend(s *appendStream, count int) []byte {
+	if key := (appendKey{s.term, s.sentIndex, g.log.state.Commit, count}); key != g.lastAppend {
+		logTerm, _ := g.log.Term(key.index) // flushAppends has checked that the log has it.
+		g.lastAppend, g.lastAppendPayload = key, g.encodeWithHistory(&pb.Message{
+			Type: pb.MsgApp.Enum(), Term: &key.term, LogTerm: &logTerm, Index: &key.index, Commit: &key.commit,
+			Entries: g.log.entries[key.index-g.log.base.Index:][:count],
+		})
+	}
+	return g.lastAppendPayload
 }
 
 // appendKey identifies the contents of an append.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -20,6 +21,8 @@ type streamFixture struct {
 	// sentIndexes has the end of each member's last append, and appendCounts the number of its appends.
 	sentIndexes  [layout.ReplicaCount]uint64
 	appendCounts [layout.ReplicaCount]int
+	// fragments has the sent fragments and receipts.
+	fragments []message.Message
 }
 
 func newStreamFixture() *streamFixture {
@@ -35,7 +38,11 @@ func newStreamFixture() *streamFixture {
 }
 
 func (f *streamFixture) Send(m message.Message) {
-	_, reader := m.Open()
+	messageType, reader := m.Open()
+	if messageType != message.Raft {
+		f.fragments = append(f.fragments, m)
+		return
+	}
 	reader.ReadUint()
 	cutTrailer(&reader)
 	sent, _ := decodeRaftMessage(&reader, 1, getRaftID(int(m.To.Node)))
@@ -49,7 +56,28 @@ func (f *streamFixture) offerEntries(member int, afterIndex uint64) {
 	})
 }
 
+// deliverFragments plays both ends. It returns the appends that the fragments have completed.
+func (f *streamFixture) deliverFragments(isLost func() bool) (appends [][]byte) {
+	for ; len(f.fragments) > 0; f.fragments = f.fragments[1:] {
+		m := f.fragments[0]
+		messageType, reader := m.Open()
+		reader.ReadUint()
+		switch cutTrailer(&reader); {
+		case isLost():
+		case messageType == message.FragmentReceipt:
+			f.receiveFragmentReceipt(int(m.To.Node), &reader)
+		default:
+			if m.Payload = f.receiveFragment(int(m.To.Node), &reader); m.Payload != nil {
+				appends = append(appends, m.Payload)
+				f.Send(m)
+			}
+		}
+	}
+	return appends
+}
+
 func (f *streamFixture) acknowledge(member int) {
+	f.deliverFragments(func() bool { return false })
 	f.observeAppendResponse(member, &pb.Message{Term: new(uint64(testTerm)), Index: new(f.sentIndexes[member])})
 }
 
@@ -272,5 +300,31 @@ func TestUnresponsiveGroupLeavesCatchUpWindowToOthers(t *testing.T) {
 	}
 	if sentIndexes := [2]uint64{unresponsive.peers[1].stream.sentIndex, other.peers[1].stream.sentIndex}; sentIndexes[0] != lostIndex || sentIndexes[1] == 0 {
 		t.Fatalf("the groups have sent up to %v, expected %d and more than 0", sentIndexes, lostIndex)
+	}
+}
+
+func TestLargeEntryArrivesInFragmentsDespiteLosses(t *testing.T) {
+	for seed := range uint64(20) {
+		f, random := newStreamFixture(), rand.New(rand.NewPCG(seed, 0))
+		f.propose(maxEntryBytes, 2, 3)
+		expected := f.log.entries[0].Data
+		for i := range expected {
+			expected[i] = byte(random.Uint32())
+		}
+		f.commit(2, 3)
+		f.lastTickDeliveredIndex, f.lastAppend = f.deliveredIndex, appendKey{}
+		f.offerEntries(1, 0)
+		if f.flushAfter(0); f.appendCounts[1] != 0 || len(f.fragments) > 2 || len(f.fragments[0].Payload) > initialWindowBytes {
+			t.Fatalf("the catch-up started with %d appends and %d fragments, expected one window of fragments", f.appendCounts[1], len(f.fragments))
+		}
+		var appends [][]byte
+		for tick := 0; len(appends) == 0 && tick < 1000; tick++ {
+			appends = f.deliverFragments(func() bool { return random.IntN(5) == 0 })
+			f.tickCatchUp()
+			f.flushAfter(TickInterval)
+		}
+		if len(appends) != 1 || !bytes.Contains(appends[0], expected) {
+			t.Fatalf("seed %d: the fragments formed %d appends, expected one with the entry's data", seed, len(appends))
+		}
 	}
 }

@@ -36,8 +36,9 @@ type catchUpWindow struct {
 	// minRoundTrip is the lowest round trip of the link's probes, and was seen at minRoundTripAt.
 	minRoundTrip   time.Duration
 	minRoundTripAt time.Time
-	// timed ends an append that left the window at least half full.
-	timed timedEntry
+	// timed ends an append that left the window at least half full. If that was a fragment, it follows timed and ends at timedBytes.
+	timed      timedEntry
+	timedBytes int
 	// nextGroup is the index in the Host's groups at which the next appends start, so that the groups take turns.
 	nextGroup int
 }
@@ -55,13 +56,20 @@ func (w *catchUpWindow) resize(now time.Time, latency, roundTrip time.Duration) 
 	w.sizeBytes = min(max(int(float64(w.sizeBytes)*max(factor, 0.5)), minWindowBytes), maxWindowBytes)
 }
 
+func (w *catchUpWindow) isAnswered(s *appendStream) bool {
+	if w.timedBytes > 0 {
+		return s.sentIndex > w.timed.index || s.fragments.receivedBytes >= w.timedBytes
+	}
+	return s.acknowledgedIndex >= w.timed.index
+}
+
 func (s *replicaSet) continueCatchUps(now time.Time) {
 	for member, node := range s.members {
 		w, inflightBytes, liveBytes, isCatchingUp := &s.catchUpWindows[member], 0, 0, false
 		for _, g := range s.host.groups {
 			if g.set == s {
 				if stream := &g.peers[g.FindMember(node)].stream; stream.usesCatchUpWindow() {
-					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex)
+					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex) + stream.fragments.countInflightBytes()
 					liveBytes, isCatchingUp = liveBytes+g.tickCommittedBytes, true
 				}
 			}
@@ -76,7 +84,7 @@ func (s *replicaSet) continueCatchUps(now time.Time) {
 		if g := w.timed.group; g != nil {
 			if stream := &g.peers[g.FindMember(node)].stream; stream.term != w.timed.term || stream.sentIndex < w.timed.index || stream.unacknowledgedTicks >= unresponsiveTicks {
 				w.timed = timedEntry{}
-			} else if stream.acknowledgedIndex >= w.timed.index {
+			} else if w.isAnswered(stream) {
 				w.resize(now, now.Sub(w.timed.sentAt), s.GetRoundTrip(member))
 				w.timed = timedEntry{}
 			}
@@ -99,15 +107,33 @@ func (s *replicaSet) fillWindow(now time.Time, setMember, windowBytes, inflightB
 		if !stream.usesCatchUpWindow() || stream.sentIndex == stream.dueIndex {
 			continue
 		}
-		if maxBytes := min(g.getPacedBytes(stream), windowBytes/2); maxBytes > 0 {
-			size := g.sendAppend(member, maxBytes)
-			skippedCount, inflightBytes, stream.creditBytes = 0, inflightBytes+size, stream.creditBytes-size
-			stream.isCatchingUp = stream.sentIndex < g.log.getLast().Index
-			if w.timed.group == nil && inflightBytes > windowBytes/2 {
-				w.timed = timedEntry{group: g, term: stream.term, index: stream.sentIndex, sentAt: now}
-			}
+		size := g.sendCatchUp(member, windowBytes)
+		if size == 0 {
+			continue
+		}
+		skippedCount, inflightBytes, stream.creditBytes = 0, inflightBytes+size, stream.creditBytes-size
+		if w.timed.group == nil && inflightBytes > windowBytes/2 {
+			w.timed, w.timedBytes = timedEntry{group: g, term: stream.term, index: stream.sentIndex, sentAt: now}, stream.fragments.sentBytes
 		}
 	}
+}
+
+// sendCatchUp sends the next append or fragment that the rate allows, and returns its size.
+func (g *raftGroup) sendCatchUp(member, windowBytes int) (size int) {
+	s := &g.peers[member].stream
+	maxBytes := min(g.getPacedBytes(s), windowBytes/2)
+	if maxBytes <= 0 {
+		return 0
+	}
+	g.startFragments(s, windowBytes)
+	switch f := &s.fragments; {
+	case f.payload == nil:
+		size = g.sendAppend(member, maxBytes)
+		s.isCatchingUp = s.sentIndex < g.log.getLast().Index
+	case f.sentBytes < len(f.payload):
+		size = g.sendFragment(member, maxBytes)
+	}
+	return size
 }
 
 // getPacedBytes returns the size that the rate allows for the next append. There is no limit while nothing commits,
@@ -133,7 +159,7 @@ func (g *raftGroup) tickCatchUp() {
 		if !s.isCatchingUp {
 			continue
 		}
-		if s.creditBytes += catchUpBytesPerTick; s.acknowledgedIndex < s.sentIndex {
+		if s.creditBytes += catchUpBytesPerTick; s.acknowledgedIndex < s.sentIndex || s.fragments.countInflightBytes() > 0 {
 			s.unacknowledgedTicks++
 			s.needsProbe = s.needsProbe || s.unacknowledgedTicks%probeTicks == 0
 		}

@@ -43,6 +43,9 @@ type Host struct {
 	sets        []*replicaSet
 	monitor     *liveness.Monitor
 	isIsolated  bool
+	// fragmentedCount numbers the appends that are sent in fragments.
+	fragmentedCount uint64
+	fragments       map[fragmentSource]incomingFragments
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []raftlog.Record
@@ -66,7 +69,10 @@ type syncWaiter struct {
 // NewHost returns a Host without groups.
 func NewHost(options HostOptions) *Host {
 	incarnation := options.Random.Uint64()
-	return &Host{HostOptions: options, incarnation: incarnation, monitor: liveness.NewMonitor(options.Sensors, incarnation)}
+	return &Host{
+		HostOptions: options, incarnation: incarnation, monitor: liveness.NewMonitor(options.Sensors, incarnation),
+		fragments: map[fragmentSource]incomingFragments{},
+	}
 }
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
@@ -165,6 +171,12 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 		}
 	case message.ForwardedEntries:
 		g.receiveForwardedEntries(now, member, &reader)
+	case message.AppendFragment:
+		if payload := g.receiveFragment(member, &reader); payload != nil {
+			g.host.receivePayload(now, message.Message{From: message.Address{Node: g.Members[member]}, Payload: payload})
+		}
+	case message.FragmentReceipt:
+		g.receiveFragmentReceipt(member, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:

@@ -42,6 +42,9 @@ const (
 	// commit
 	PaymentDigestQuery
 	StockQuery
+	// replication
+	AppendFragment
+	FragmentReceipt
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -32,3 +32,24 @@ func TestCatchUpOverSlowLinksKeepsLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestCatchUpOfLargeEntriesKeepsLeader(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed})
+	c.Run(3 * time.Second)
+	members := c.Layout.Groups[0].ListRankedMembers()
+	c.Kill(members[1:3]...)
+	c.SetLoad(Load{BatchClientCount: 2})
+	c.Run(200 * time.Millisecond)
+	c.SetLoad(Load{})
+	c.Run(3 * time.Second)
+	c.SetConditions(Conditions{MbitPerSecond: 2}, members[:]...)
+	c.Kill(members[3:]...)
+	c.Restart(members[1:3]...)
+	during := c.Run(60 * time.Second).Summarize()
+	expectSummary(t, "the catch-up", during, len(during.LeaderChanges) == 0)
+	const rate = 100
+	c.SetLoad(Load{Rate: rate, MaxAttemptCount: 1})
+	after := c.Run(2 * time.Second).Summarize()
+	expectSummary(t, "the time after it", after, after.CommitRate >= 0.8*rate)
+}

@@ -165,6 +165,7 @@ func describeMessage(m message.Message) string {
 			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",
 			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.Probe: "Probe",
 			message.CheckpointRequest: "CheckpointRequest", message.CheckpointReply: "CheckpointReply", message.ForwardedEntries: "ForwardedEntries",
+			message.AppendFragment: "AppendFragment", message.FragmentReceipt: "FragmentReceipt",
 		}[messageType]
 		group, fields := r.ReadUint(), []uint64{}
 		for r.HasMore() {

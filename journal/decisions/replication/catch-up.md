@@ -33,6 +33,18 @@ Lost appends stay in the window until a rejection, and the first version relied 
 The first fix covered an idle log. Two more cases were found by reading, and shown by unit tests: Raft's repeated append is no probe while the log grows, and a group whose follower
 answers nothing kept the window from the others. A stream now probes after 100 ms without an acknowledgement, and leaves the window after 1 s.
 
+## Entries that exceed the window
+
+An entry can have 256 KiB, which takes a second at 2 Mbit/s. A catch-up of large batches at that speed still had five leader changes in the simulator.
+
+| Option | Verdict |
+|---|---|
+| Heartbeats and probes overtake fragments in the transport | Not built. They would still wait in the kernel and in routers, and probes that skip the queue no longer show a leader's full link to the failure detector. |
+| Arriving bytes count as a heartbeat | Not built. The probe behind the entry is late all the same, and a leader that trickles would keep its groups. |
+| **The Host sends such an append in fragments, within the window** | No leader change. The follower's receipts clock the window, and a gap sends the leader back to the first missing byte. |
+
+Entries under 8 KiB stay whole, and so do all entries once the window has outgrown them, which takes a fast link three round trips.
+
 ## Limits
 
-An entry is never divided, and can have 256 KiB, which takes 200 ms at 10 Mbit/s. Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
+Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
