@@ -3,10 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
-	"sync"
-	"time"
 
 	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
@@ -132,12 +129,12 @@ func (f *maintenanceFlags) runCopy(run func(*backup.Cluster, *backup.Progress) (
 		return err
 	}
 	var progress backup.Progress
-	var printer sync.WaitGroup
-	done := make(chan struct{})
-	printer.Go(func() { printProgress(&progress, done) })
+	stopProgressBar := startProgressBar(func() (float64, string) {
+		itemCount, fraction := progress.Get()
+		return fraction, fmt.Sprint(itemCount, " rows")
+	})
 	summary, err := run(cluster, &progress)
-	close(done)
-	printer.Wait()
+	stopProgressBar()
 	if err != nil {
 		return err
 	}
@@ -146,24 +143,4 @@ func (f *maintenanceFlags) runCopy(run func(*backup.Cluster, *backup.Progress) (
 	}
 	_, err = fmt.Print(summary.FormatText())
 	return err
-}
-
-// printProgress redraws a bar on a terminal, and prints a line every few seconds elsewhere.
-func printProgress(progress *backup.Progress, done <-chan struct{}) {
-	const barWidth, clearLine = 30, "\r\x1b[K"
-	interval, prefix, suffix := 5*time.Second, "", "\n"
-	if info, err := os.Stderr.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-		interval, prefix, suffix = 200*time.Millisecond, clearLine, ""
-		defer fmt.Fprint(os.Stderr, clearLine)
-	}
-	for {
-		select {
-		case <-done:
-			return
-		case <-time.After(interval):
-			itemCount, fraction := progress.Get()
-			bar := strings.Repeat("#", int(fraction*barWidth))
-			fmt.Fprintf(os.Stderr, "%s[%-*s] %3.0f%%, %d rows%s", prefix, barWidth, bar, 100*fraction, itemCount, suffix)
-		}
-	}
 }

@@ -10,11 +10,12 @@ import (
 )
 
 type dumpCommand struct {
-	Data   string `required:"" type:"existingdir" placeholder:"DIR" help:"Data directory of a stopped node. It is only read."`
-	Out    string `required:"" placeholder:"DUMP" help:"New directory for the dump."`
-	Config string `placeholder:"DIR" help:"Configuration directory of the node's cluster. Only a disk that this release has never started on needs it."`
-	Name   string `placeholder:"NAME" help:"Name of the node, if the disk's identity.json is unreadable."`
-	JSON   bool   `name:"json" help:"Print the result as JSON."`
+	Data     string `required:"" type:"existingdir" placeholder:"DIR" help:"Data directory of a stopped node. It is only read."`
+	Out      string `required:"" placeholder:"DUMP" help:"New directory for the dump."`
+	Config   string `placeholder:"DIR" help:"Configuration directory of the node's cluster. Only a disk that this release has never started on needs it."`
+	Name     string `placeholder:"NAME" help:"Name of the node, if the disk's identity.json is unreadable."`
+	Topology string `type:"existingfile" placeholder:"FILE" help:"The file topology of another node's data directory, if the cluster was resized and this disk's is unreadable."`
+	JSON     bool   `name:"json" help:"Print the result as JSON."`
 }
 
 func (*dumpCommand) Help() string {
@@ -22,7 +23,7 @@ func (*dumpCommand) Help() string {
 }
 
 func (c *dumpCommand) Run(ctx context.Context) error {
-	report, err := dump.Run(ctx, dump.Options{DataDirectory: c.Data, OutputDirectory: c.Out, ConfigDirectory: c.Config, NodeName: c.Name})
+	report, err := dump.Run(ctx, dump.Options{DataDirectory: c.Data, OutputDirectory: c.Out, ConfigDirectory: c.Config, NodeName: c.Name, TopologyPath: c.Topology})
 	if err != nil {
 		return err
 	}

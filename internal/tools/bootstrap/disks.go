@@ -76,15 +76,15 @@ func (d *clusterDisks) listEmptyNodes() []config.Node {
 
 // hasCreatedGroup also counts an empty disk without an ID, whose node's high-water mark shows an earlier disk.
 func (d *clusterDisks) hasCreatedGroup() bool {
-	return slices.ContainsFunc(d.config.Layout.Groups, func(group layout.Group) bool {
-		created, empty := d.listMembers(&group)
+	return slices.ContainsFunc(d.config.Layout.ListActiveGroups(), func(group *layout.Group) bool {
+		created, empty := d.listMembers(group)
 		return len(created) > 0 || slices.ContainsFunc(empty, func(member layout.NodeID) bool { return d.statuses[member].DiskID == "" })
 	})
 }
 
 func (d *clusterDisks) hasCreatedMajorities() bool {
-	return !slices.ContainsFunc(d.config.Layout.Groups, func(group layout.Group) bool {
-		created, _ := d.listMembers(&group)
+	return !slices.ContainsFunc(d.config.Layout.ListActiveGroups(), func(group *layout.Group) bool {
+		created, _ := d.listMembers(group)
 		return len(created) < quorumSize
 	})
 }
@@ -97,8 +97,7 @@ func (d *clusterDisks) isRecorded(node layout.NodeID, record config.BootstrapRec
 
 // checkLostGroups returns an error if a majority of a group has empty disks that record does not allow.
 func (d *clusterDisks) checkLostGroups(record config.BootstrapRecord) error {
-	for i := range d.config.Layout.Groups {
-		group := &d.config.Layout.Groups[i]
+	for _, group := range d.config.Layout.ListActiveGroups() {
 		_, empty := d.listMembers(group)
 		var names []string
 		for _, member := range empty {

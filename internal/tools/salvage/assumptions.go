@@ -53,16 +53,16 @@ func (s *slotMerge) findKeylessCopies() {
 
 // mayLackKeysOf reports whether the participant's copy c can have an unrecorded transfer that the slot's records lack.
 func (s *slotMerge) mayLackKeysOf(c *groupCopy) bool {
-	stream, hasLoss := s.findStream(c), s.hasAcceptedLoss(c)
+	stream, hasLoss := s.findStream(c, earlierReleaseTerm), s.hasAcceptedLoss(c)
 	if hasLoss || stream == nil || stream.LastUnrecordedTransfer == (schema.AttemptID{}) {
 		return hasLoss
 	}
-	// An order group that has served in a later term had all commits of the earlier ones.
+	// An order group that has served in a later term, or after a resize, had all commits of the earlier ones.
 	return !s.hasAllRecordsOf(c) && !slices.ContainsFunc(s.copiesByKind[layout.Order], func(orders *groupCopy) bool {
 		servedTerm := orders.boundary.Term
 		if orders.replica != nil {
 			servedTerm = orders.replica.History.ServedTerm
 		}
-		return servedTerm > stream.LastUnrecordedTransfer.Term && !orders.isRejected && !orders.lacksItemsOf(schema.RecordSection)
+		return (orders.step > 0 || servedTerm > stream.LastUnrecordedTransfer.Term) && !orders.isRejected && !orders.lacksItemsOf(schema.RecordSection)
 	})
 }

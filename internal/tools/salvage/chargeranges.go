@@ -61,7 +61,7 @@ func (s *slotMerge) shouldHaveCharge(c *groupCopy, order *attempt) bool {
 	if c.replica == nil {
 		return s.findEvidenceInBackup(c.source, order) == inferred
 	}
-	stream := s.findStream(c)
+	stream := s.findStream(c, order.id.Attempt.Term)
 	return stream != nil && !stream.isUndecided[order.id.Attempt] && order.id.Attempt.Compare(stream.LastUnrecordedTransfer) <= 0
 }
 

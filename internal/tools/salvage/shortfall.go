@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"math"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -59,7 +60,7 @@ func (s *slotMerge) canEndLoss(c *groupCopy, a *attempt, later []*attempt) bool 
 // hasAcceptedLoss reports whether the participant's copy c has the record of a loss in this slot.
 func (s *slotMerge) hasAcceptedLoss(c *groupCopy) bool {
 	losses := c.source.losses
-	if stream := s.findStream(c); stream != nil {
+	if stream := s.findStream(c, earlierReleaseTerm); stream != nil {
 		losses = slices.Concat(stream.Losses, s.restoredLosses)
 	}
 	return slices.ContainsFunc(losses, func(loss schema.AcceptedLoss) bool {
@@ -72,7 +73,7 @@ func (s *slotMerge) hasAllRecordsOf(c *groupCopy) bool {
 	if s.isOrderKnownLost || s.hasAcceptedLoss(c) {
 		return false
 	}
-	stream := s.findStream(c)
+	stream := s.findStream(c, math.MaxUint64)
 	return slices.ContainsFunc(s.copiesByKind[layout.Order], func(orders *groupCopy) bool {
 		switch {
 		case orders.isRejected || orders.lacksItemsOf(schema.RecordSection):
@@ -80,6 +81,6 @@ func (s *slotMerge) hasAllRecordsOf(c *groupCopy) bool {
 		case orders.replica == nil || stream == nil:
 			return c.replica == nil && orders.source == c.source
 		}
-		return orders.replica.CommitCounts[c.replica.ID] >= max(stream.CommitCount, 1) // The first release counted none.
+		return orders.id == stream.Coordinator && orders.replica.CommitCounts[c.replica.ID] >= max(stream.CommitCount, 1) // The first release counted none.
 	})
 }

@@ -28,7 +28,9 @@ const (
 // stream is what a participant's dump says about the order group with span.
 type stream struct {
 	participant.StreamSummary
-	span        schema.GroupSpan
+	span schema.GroupSpan
+	// termOffset is below the term of each attempt of a group that a resize has added.
+	termOffset  uint64
 	isUndecided map[schema.AttemptID]bool
 }
 
@@ -44,7 +46,8 @@ func (m *merger) indexStreams() {
 			}
 		}
 		for _, summary := range c.replica.Streams {
-			s := &stream{summary, c.source.description.Layout[summary.Coordinator].Span, map[schema.AttemptID]bool{}}
+			coordinator := &c.source.description.Layout[summary.Coordinator]
+			s := &stream{summary, coordinator.Span, coordinator.Cutover.TermOffset, map[schema.AttemptID]bool{}}
 			s.Losses = schema.SelectCurrentLosses(s.Losses)
 			for _, record := range s.Undecided {
 				s.isUndecided[record.Attempt] = true
@@ -137,16 +140,21 @@ func (s *slotMerge) findEvidenceInBackup(backup *source, a *attempt) evidence {
 	return absent
 }
 
-// findStream returns that of the slot's order group, or nil.
-func (s *slotMerge) findStream(c *groupCopy) *stream {
-	if i := slices.IndexFunc(s.streams[c], func(candidate *stream) bool { return candidate.span.ContainsSlot(s.slot) }); i >= 0 {
-		return s.streams[c][i]
+// earlierReleaseTerm selects the stream of a group of the cluster file, since no earlier release had others.
+const earlierReleaseTerm = 0
+
+// findStream returns that of the order group that had the slot in term, or nil.
+func (s *slotMerge) findStream(c *groupCopy, term uint64) *stream {
+	for _, candidate := range slices.Backward(s.streams[c]) {
+		if candidate.span.ContainsSlot(s.slot) && (candidate.termOffset == 0 || candidate.termOffset < term) {
+			return candidate
+		}
 	}
 	return nil
 }
 
 func (s *slotMerge) findEvidenceInStream(c *groupCopy, a *attempt) evidence {
-	stream, id := s.findStream(c), a.id.Attempt
+	stream, id := s.findStream(c, a.id.Attempt.Term), a.id.Attempt
 	if stream == nil {
 		return absent
 	}
@@ -171,7 +179,7 @@ func (s *slotMerge) findEvidenceInStream(c *groupCopy, a *attempt) evidence {
 // lacksCommits reports whether an order group has counted commits that the participant's copy c has neither applied nor prepared.
 func (s *slotMerge) lacksCommits(c *groupCopy, stream *stream) bool {
 	return slices.ContainsFunc(s.copiesByKind[layout.Order], func(orders *groupCopy) bool {
-		return orders.replica != nil && orders.replica.CommitCounts[c.replica.ID] > stream.CommitCount+uint64(len(stream.Undecided))
+		return orders.replica != nil && orders.id == stream.Coordinator && orders.replica.CommitCounts[c.replica.ID] > stream.CommitCount+uint64(len(stream.Undecided))
 	})
 }
 
