@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"crypto/subtle"
+	"encoding/binary"
 )
 
 // role is the access that a token gives, or that an endpoint needs.
@@ -31,7 +32,7 @@ func convertTokens(tokens []string) [][]byte {
 // authenticate returns the role of an Authorization header.
 func (s *settings) authenticate(header []byte) role {
 	const scheme = "Bearer "
-	if len(header) < len(scheme) || !bytes.EqualFold(header[:len(scheme)], []byte(scheme)) {
+	if len(header) < len(scheme) || string(header[:len(scheme)]) != scheme && !bytes.EqualFold(header[:len(scheme)], []byte(scheme)) {
 		return anonymous
 	}
 	token := bytes.TrimLeft(header[len(scheme):], " ")
@@ -52,7 +53,19 @@ func (s *settings) authenticate(header []byte) role {
 func containsToken(tokens [][]byte, candidate []byte) bool {
 	matchCount := 0
 	for _, token := range tokens {
-		matchCount += subtle.ConstantTimeCompare(token, candidate)
+		matchCount += compareTokens(token, candidate)
 	}
 	return matchCount > 0
+}
+
+// compareTokens is subtle.ConstantTimeCompare with one step per eight bytes.
+func compareTokens(a, b []byte) int {
+	if len(a) != len(b) {
+		return 0
+	}
+	var difference uint64
+	for ; len(a) >= 8 && len(b) >= 8; a, b = a[8:], b[8:] {
+		difference |= binary.LittleEndian.Uint64(a) ^ binary.LittleEndian.Uint64(b)
+	}
+	return subtle.ConstantTimeEq(int32(difference)|int32(difference>>32), 0) & subtle.ConstantTimeCompare(a, b)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -27,7 +28,7 @@ func (e *exchange) startBatch() {
 }
 
 func (e *exchange) finishBatch() {
-	e.output = append(e.output, `{"results":[`...)
+	e.output, e.checkouts = append(e.output, `{"results":[`...), new(metrics.Tally)
 	calls := e.Calls
 	for i, itemErr := range e.itemErrors {
 		if i > 0 {

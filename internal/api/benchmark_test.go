@@ -54,6 +54,8 @@ type requestPath struct {
 	connection *connection
 	output     reusedOutput
 	token      string
+	// isLiteral sends the fields that vary as the Go client does: as plain text, outside the dynamic table.
+	isLiteral bool
 }
 
 func newRequestPath(t testing.TB) *requestPath {
@@ -109,6 +111,8 @@ func (p *requestPath) prepareHTTP2Reads(t testing.TB) (runIteration func()) {
 	})
 }
 
+var literalNames = map[string]string{":path": "\x04", "content-length": "\x0f\x0d", "idempotency-key": "\x00\x0fidempotency-key"}
+
 // prepareStreams encodes requests as net/http does: Huffman-coded, and with every field in the dynamic table.
 func (p *requestPath) prepareStreams(t testing.TB, body string, drawFields func() []string) (runIteration func()) {
 	p.connection.session = p.connection.worker.http2Pool.NewSession(p.connection, &p.output)
@@ -121,7 +125,11 @@ func (p *requestPath) prepareStreams(t testing.TB, body string, drawFields func(
 	var idOffsets []int
 	for range checkoutsPerRead {
 		for pair := range slices.Chunk(drawFields(), 2) {
-			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]}))
+			if name, isVarying := literalNames[pair[0]]; isVarying && p.isLiteral {
+				block.WriteString(name + string(rune(len(pair[1]))) + pair[1])
+			} else {
+				requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]}))
+			}
 		}
 		idOffsets = append(idOffsets, input.Len()+streamIDOffset)
 		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Next(block.Len()), EndHeaders: true}))
@@ -191,6 +199,13 @@ func BenchmarkHTTP1Checkout(b *testing.B) {
 
 func BenchmarkHTTP2Checkouts(b *testing.B) {
 	benchmarkRequests(b, checkoutsPerRead, "committed", func(p *requestPath) func() { return p.prepareHTTP2(b) })
+}
+
+func BenchmarkHTTP2LiteralCheckouts(b *testing.B) {
+	benchmarkRequests(b, checkoutsPerRead, "committed", func(p *requestPath) func() {
+		p.isLiteral = true
+		return p.prepareHTTP2(b)
+	})
 }
 
 func BenchmarkHTTP2Reads(b *testing.B) {

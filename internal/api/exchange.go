@@ -52,7 +52,8 @@ type result struct {
 	contentType string
 	outcome     render.Outcome
 	isReplayed  bool
-	checkouts   metrics.Tally
+	// checkouts is nil unless the response has the results of a batch.
+	checkouts *metrics.Tally
 }
 
 // bindRequest prepares e for a step of r.
@@ -72,7 +73,8 @@ func (e *exchange) runStep(step func(*exchange)) {
 }
 
 func (e *exchange) startHandler() {
-	e.request = schema.Request{Owner: e.owner, Key: e.key, Order: e.order, Cart: e.request.Cart}
+	e.request.Reset()
+	e.request.Owner, e.request.Key, e.request.Order = e.owner, e.key, e.order
 	e.route.start(e)
 }
 
@@ -98,13 +100,13 @@ func (e *exchange) fillResponse(response *protocol.Response) {
 func (e *exchange) observeRequest(buffer *metrics.Buffer, latency time.Duration) {
 	buffer.ObserveRequest(e.route.metrics, e.outcome, e.isReplayed, latency)
 	switch {
-	case len(e.itemErrors) > 0:
-		buffer.ObserveBatch(&e.checkouts, latency)
+	case e.checkouts != nil:
+		buffer.ObserveBatch(e.checkouts, latency)
 	case e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden:
 		buffer.ObserveCheckouts(e.outcome, e.isReplayed, latency, 1)
 	}
 	if unavailable := render.Outcome(schema.Unavailable); e.IsCancelled.Load() {
-		if len(e.itemErrors) > 0 {
+		if e.checkouts != nil {
 			e.server.metrics.AbandonedCheckouts.Add(e.checkouts.GetCount(unavailable))
 		} else if e.route.isCheckout && e.outcome == unavailable {
 			e.server.metrics.AbandonedCheckouts.Add(1)

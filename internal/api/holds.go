@@ -6,7 +6,6 @@ import (
 )
 
 func (e *exchange) startRelease() {
-	e.request.Cart.Lines, e.request.Cart.Hold = e.request.Cart.Lines[:0], nil // They are the previous request's.
 	e.addSlotCall(schema.ReleaseHold, layout.Order)
 }
 

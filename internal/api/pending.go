@@ -11,37 +11,46 @@ import (
 )
 
 // pendingRequest is what a request keeps from its head to its response. It is the request's protocol.Receiver.
-// A typical checkout needs no memory outside of it.
+// A typical checkout needs no memory outside of it while it waits. By then it has left the CPU cache, so it is small.
 type pendingRequest struct {
 	gateway.Submission
 	worker *worker
+	// poolIndex is that in worker.requests.
+	poolIndex uint32
 	requestState
 	callArray [1]gateway.Call
-	// textArray is the first array of requestState.text.
+	// textArray is the first array of requestInput.text.
 	textArray [256]byte
 }
 
 // requestState is the part of a pendingRequest that is cleared for each request.
 type requestState struct {
-	// done is nil unless the request runs in a goroutine, which waits on it for the gateway. It shares a cache line with worker.
+	// done is nil unless the request runs in a goroutine, which waits on it for the gateway.
 	done       chan struct{}
 	connection *connection
 	stream     protocol.Stream
 	route      *route
 	startedAt  time.Time
-	// earliestArrival bounds the time at which the head reached the socket.
-	earliestArrival time.Time
-
-	// text holds the copied parts of the head, and then the Request of each of Calls.
-	text                     []byte
-	path, keyHeader, ifMatch []byte
+	path       []byte
+	// requestInput is nil once the route's start has run in the Loop, unless its finish needs it. See runInline.
+	*requestInput
+	reservedBytes int
 	// isRouted means that the client took this node's address from cached routes.
 	isRouted bool
 	// resends503 and prefersMinimal are those of the protocol.Head.
 	resends503, prefersMinimal bool
 	// hasRetiredGroup and hasStoppedWrite are set by recordStoppedGroups.
 	hasRetiredGroup, hasStoppedWrite bool
-	query                            url.Values
+}
+
+// requestInput has the head and the body. Consecutive short requests use the same one, which stays in the CPU cache.
+type requestInput struct {
+	// earliestArrival bounds the time at which the head reached the socket.
+	earliestArrival time.Time
+	// text holds the copied parts of the head, and then the Request of each of Calls.
+	text               []byte
+	keyHeader, ifMatch []byte
+	query              url.Values
 	// owner (a customer or SKU), key and order are the path's parameters, and name is any other.
 	owner, name, key []byte
 	order            schema.OrderID
@@ -52,31 +61,41 @@ type requestState struct {
 	unstartedWork int32
 
 	// fullChunks and body are the body so far, unless all of it came at once. heldBytes is its share of connection.bodyBytes.
-	body                     []byte
-	fullChunks               [][]byte
-	contentLength            int64
-	heldBytes, reservedBytes int
+	body          []byte
+	fullChunks    [][]byte
+	contentLength int64
+	heldBytes     int
 	// itemErrors has one element for each item of a batch. Those that are nil correspond to Calls.
 	itemErrors []error
 }
 
 func (w *worker) takeRequest() *pendingRequest {
-	r := w.freeRequests.Take()
+	r, index := w.requests.Take()
 	if r.worker == nil {
-		r.worker, r.OnDone = w, r.resume
+		r.worker, r.poolIndex, r.OnDone = w, index, r.resume
 	}
+	r.requestInput = w.freeInputs.Take()
 	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()
 	return r
 }
 
-func (r *pendingRequest) release() {
+func (r *pendingRequest) releaseInput() {
 	r.setHeldBytes(0)
+	*r.requestInput = requestInput{}
+	r.worker.freeInputs.Put(r.requestInput)
+	r.requestInput = nil
+}
+
+func (r *pendingRequest) release() {
+	if r.requestInput != nil {
+		r.releaseInput()
+	}
 	r.reduceReservation(0)
 	if r.IsCancelled.Load() {
 		r.IsCancelled.Store(false)
 	}
 	r.requestState, r.Calls, r.callArray, r.IsUrgent, r.OnStart = requestState{}, nil, [1]gateway.Call{}, false, nil
-	r.worker.freeRequests.Put(r)
+	r.worker.requests.Release(r.poolIndex)
 }
 
 // copyText returns a copy, which is not nil. If that reallocates r.text, the earlier copies keep the previous array.
@@ -164,6 +183,9 @@ func (w *worker) runInline(e *exchange) {
 	w.submissions = append(w.submissions, &e.Submission)
 	if e.route.class == write {
 		*w.unsubmitted.findGroup(e.Calls[0].Group) += e.MeasureWork()
+	}
+	if e.ifMatch == nil {
+		e.releaseInput()
 	}
 }
 

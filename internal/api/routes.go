@@ -137,14 +137,16 @@ func (r *route) isStatusPage() bool { return r.path == "/" || r.segments[0] == "
 // splitPath appends the segments of a raw path, which is neither decoded nor normalized: "%2F" and ".." are data.
 // It returns none if there are more than any route has.
 func splitPath(segments [][]byte, path []byte) [][]byte {
-	path, hasMore := bytes.CutPrefix(path, []byte("/"))
-	for hasMore {
+	path, isAbsolute := bytes.CutPrefix(path, []byte("/"))
+	for isAbsolute {
 		if len(segments) == maxSegmentCount {
 			return nil
 		}
-		var segment []byte
-		segment, path, hasMore = bytes.Cut(path, []byte("/"))
-		segments = append(segments, segment)
+		end := bytes.IndexByte(path, '/')
+		if end < 0 {
+			return append(segments, path)
+		}
+		segments, path = append(segments, path[:end]), path[end+1:]
 	}
 	return segments
 }

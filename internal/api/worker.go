@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/base/freelist"
+	"heathmoor.example/checkoutdb/internal/base/objectpool"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -37,10 +38,11 @@ type worker struct {
 	http1Pool    *http1.Pool
 	http2Pool    *http2.Pool
 	// exchange is the scratch space of every step that runs in the Loop, so it stays in the CPU cache.
-	exchange     exchange
-	response     protocol.Response
-	metrics      metrics.Buffer
-	freeRequests freelist.List[pendingRequest]
+	exchange   exchange
+	response   protocol.Response
+	metrics    metrics.Buffer
+	requests   objectpool.Pool[pendingRequest]
+	freeInputs freelist.List[requestInput]
 	// batchSubmissions go to the gateway of loop, whose credit and flood state they share with waitingBatches.
 	submissions, batchSubmissions []*gateway.Submission
 	finishing                     []*pendingRequest
@@ -182,7 +184,9 @@ func prefetchRequests(requests []*pendingRequest) {
 // sendResponse ends a request. onRelease, if set, lets the session keep e.output until it calls that function.
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
-	r.removeUnstartedWork()
+	if r.requestInput != nil {
+		r.removeUnstartedWork()
+	}
 	e.reportStoppedGroups()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	e.addField("Date", w.getDate())

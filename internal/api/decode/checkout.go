@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -101,23 +102,54 @@ func (d *Decoder) readPayment(payment *schema.Payment) {
 func (d *Decoder) readLines(cart *schema.Cart) {
 	d.openArray()
 	for i := 0; d.advanceToElement(i, maxLineCount); i++ {
-		var line schema.Line
-		d.openObject()
-		for o := (object{shape: &lineShape}); d.advanceToMember(&o); {
-			switch o.name {
-			case "sku":
-				line.SKU = d.readName()
-			case "quantity":
-				line.Quantity = d.readInteger(1)
-			case "unit_price":
-				line.UnitPrice = d.readInteger(0)
-			}
+		cart.Lines = append(cart.Lines, schema.Line{})
+		if line := &cart.Lines[i]; !d.readCompactLine(line) {
+			d.readLine(line)
 		}
-		cart.Lines = append(cart.Lines, line)
 	}
 	if len(cart.Lines) == 0 {
 		d.fail("must have 1 to %d elements, got 0", maxLineCount)
 	}
+}
+
+func (d *Decoder) readLine(line *schema.Line) {
+	d.openObject()
+	for o := (object{shape: &lineShape}); d.advanceToMember(&o); {
+		switch o.name {
+		case "sku":
+			line.SKU = d.readName()
+		case "quantity":
+			line.Quantity = d.readInteger(1)
+		case "unit_price":
+			line.UnitPrice = d.readInteger(0)
+		}
+	}
+}
+
+// readCompactLine is readLine for a valid line in the documented order, without whitespace or escapes, as JSON libraries write it.
+// It consumes nothing of any other input.
+func (d *Decoder) readCompactLine(line *schema.Line) bool {
+	const skuPrefix, quantityPrefix, pricePrefix = `{"sku":"`, `","quantity":`, `,"unit_price":`
+	rest := d.data[d.offset:]
+	if len(rest) < len(skuPrefix) || string(rest[:len(skuPrefix)]) != skuPrefix {
+		return false
+	}
+	rest = rest[len(skuPrefix):]
+	size := ascii.CountUnescaped(rest)
+	sku := rest[:size:size]
+	if rest = rest[size:]; len(rest) < len(quantityPrefix) || string(rest[:len(quantityPrefix)]) != quantityPrefix || CheckName(sku) != nil {
+		return false
+	}
+	quantity, rest := cutDigits(rest[len(quantityPrefix):])
+	if quantity < 1 || len(rest) < len(pricePrefix) || string(rest[:len(pricePrefix)]) != pricePrefix {
+		return false
+	}
+	price, rest := cutDigits(rest[len(pricePrefix):])
+	if price < 0 || len(rest) == 0 || rest[0] != '}' {
+		return false
+	}
+	line.SKU, line.Quantity, line.UnitPrice, d.offset = sku, quantity, price, len(d.data)-len(rest)+1
+	return true
 }
 
 func (d *Decoder) readMetadata(cart *schema.Cart) {

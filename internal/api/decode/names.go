@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"unicode"
 	"unicode/utf8"
+
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 )
 
 const (
@@ -20,7 +22,7 @@ func CheckName(name []byte) error {
 		return fmt.Errorf("must have 1 to %d bytes, got %d: %s", maxNameSize, len(name), Quote(name))
 	case string(name) == "." || string(name) == "..":
 		return fmt.Errorf("must not be %q", name)
-	case !isPrintableASCII(name) && (!utf8.Valid(name) || bytes.ContainsFunc(name, unicode.IsControl)):
+	case !ascii.IsPrintable(name) && (!utf8.Valid(name) || bytes.ContainsFunc(name, unicode.IsControl)):
 		return fmt.Errorf("must be UTF-8 without control characters, got %s", Quote(name))
 	}
 	return nil
@@ -31,19 +33,10 @@ func CheckKey(key []byte) error {
 	switch {
 	case len(key) == 0 || len(key) > maxKeySize:
 		return fmt.Errorf("must have 1 to %d characters, got %d: %s", maxKeySize, len(key), Quote(key))
-	case !isPrintableASCII(key):
+	case !ascii.IsPrintable(key):
 		return fmt.Errorf("must be printable ASCII, got %s", Quote(key))
 	}
 	return nil
-}
-
-func isPrintableASCII(text []byte) bool {
-	for _, c := range text {
-		if c < ' ' || c > '~' {
-			return false
-		}
-	}
-	return true
 }
 
 // UnquoteKey returns the content of an Idempotency-Key header that is an RFC 8941 string. Any other value is a bare key.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -195,23 +196,13 @@ func (d *Decoder) readMemberIndex(names []string) int {
 	return index
 }
 
-// isPlain marks the bytes that stand for themselves in a JSON string and need no UTF-8 validation.
-var isPlain = func() (table [256]bool) {
-	for c := ' '; c < 0x80; c++ {
-		table[c] = c != '"' && c != '\\'
-	}
-	return table
-}()
-
 func (d *Decoder) readString() []byte {
 	if d.peek() != '"' {
 		d.failValue("a string")
 		return nil
 	}
-	data, end := d.data, d.offset+1
-	for end < len(data) && isPlain[data[end]] {
-		end++
-	}
+	data := d.data
+	end := d.offset + 1 + ascii.CountUnescaped(data[d.offset+1:])
 	if end < len(data) && data[end] == '"' {
 		value := data[d.offset+1 : end : end]
 		d.offset = end + 1
@@ -241,13 +232,8 @@ func (d *Decoder) readInteger(minimum int64) int64 {
 func (d *Decoder) readBoundedInteger(minimum, maximum int64) int64 {
 	start := d.offset
 	isNegative := d.consume('-')
-	data, end, value := d.data, d.offset, int64(0)
-	for ; end < len(data) && data[end]-'0' <= 9 && value <= schema.MaxAmount; end++ {
-		value = value*10 + int64(data[end]-'0')
-	}
-	digitCount := end - d.offset
-	isValid := digitCount > 0 && (digitCount == 1 || data[d.offset] != '0') && value <= schema.MaxAmount &&
-		(end == len(data) || data[end] != '.' && data[end]|0x20 != 'e')
+	value, rest := cutDigits(d.data[d.offset:])
+	isValid := value >= 0 && (len(rest) == 0 || rest[0] != '.' && rest[0]|0x20 != 'e')
 	if isNegative {
 		value = -value
 	}
@@ -258,8 +244,20 @@ func (d *Decoder) readBoundedInteger(minimum, maximum int64) int64 {
 		}
 		return 0
 	}
-	d.offset = end
+	d.offset = len(d.data) - len(rest)
 	return value
+}
+
+// cutDigits returns -1 unless text starts with a number of at most schema.MaxAmount, without a leading zero.
+func cutDigits(text []byte) (value int64, rest []byte) {
+	size := 0
+	for ; size < len(text) && text[size]-'0' <= 9 && value <= schema.MaxAmount; size++ {
+		value = value*10 + int64(text[size]-'0')
+	}
+	if size == 0 || size > 1 && text[0] == '0' || value > schema.MaxAmount {
+		return -1, nil
+	}
+	return value, text[size:]
 }
 
 func (d *Decoder) readBool() bool {

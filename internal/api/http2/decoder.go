@@ -165,8 +165,18 @@ func (r *blockReader) fail(format string, arguments ...any) {
 }
 
 func (r *blockReader) readInteger(prefixBitCount int) int {
+	mask := 1<<prefixBitCount - 1
+	if len(r.rest) > 0 && int(r.rest[0])&mask != mask {
+		value := int(r.rest[0]) & mask
+		r.rest = r.rest[1:]
+		return value
+	}
+	return r.readLongInteger(mask)
+}
+
+func (r *blockReader) readLongInteger(mask int) int {
 	const maxSize = 6
-	mask, value := 1<<prefixBitCount-1, 0
+	value := 0
 	for i, c := range r.rest[:min(len(r.rest), maxSize)] {
 		hasMore := c&0x80 != 0
 		if i == 0 {
@@ -185,6 +195,10 @@ func (r *blockReader) readInteger(prefixBitCount int) int {
 }
 
 func (r *blockReader) readString() []byte {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x7f && int(rest[0]) < len(rest) { // short plain text
+		r.rest = rest[1+rest[0]:]
+		return rest[1 : 1+rest[0]]
+	}
 	isHuffmanCoded := len(r.rest) > 0 && r.rest[0]&0x80 != 0
 	size := r.readInteger(7)
 	if size > len(r.rest) {

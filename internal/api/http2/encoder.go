@@ -3,6 +3,7 @@ package http2
 import (
 	"encoding/binary"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
@@ -30,6 +31,8 @@ type headerEncoder struct {
 	remembered              []protocol.Field
 	rememberedSize, maxSize int
 	isSizeUpdateDue         bool
+	// guesses has the index in remembered of each field of the previous block.
+	guesses [8]uint8
 	// version changes with any other field.
 	version int
 }
@@ -45,9 +48,9 @@ func (e *headerEncoder) appendBlock(output []byte, response *protocol.Response) 
 		output, e.isSizeUpdateDue = appendInteger(output, 0x20, 5, e.maxSize), false
 		e.version++
 	}
-	output = e.appendField(output, protocol.Field{Name: ":status", Value: statusTexts[response.StatusCode]})
-	for _, f := range response.Fields {
-		output = e.appendField(output, f)
+	output = e.appendField(output, 0, protocol.Field{Name: ":status", Value: statusTexts[response.StatusCode]})
+	for i, f := range response.Fields {
+		output = e.appendField(output, 1+i, f)
 	}
 	if response.StatusCode == http.StatusContinue {
 		return output
@@ -59,11 +62,16 @@ func (e *headerEncoder) appendBlock(output []byte, response *protocol.Response) 
 	return output
 }
 
-func (e *headerEncoder) appendField(output []byte, f protocol.Field) []byte {
-	for i := len(e.remembered) - 1; i >= 0; i-- {
-		if e.remembered[i] == f {
-			return appendInteger(output, 0x80, 7, staticEntryCount+len(e.remembered)-i)
-		}
+// appendField takes the field with fieldIndex in its block.
+func (e *headerEncoder) appendField(output []byte, fieldIndex int, f protocol.Field) []byte {
+	guess := &e.guesses[uint(fieldIndex)%uint(len(e.guesses))]
+	index := int(*guess)
+	if index >= len(e.remembered) || e.remembered[index] != f {
+		index = slices.Index(e.remembered, f)
+	}
+	if index >= 0 {
+		*guess = uint8(index)
+		return appendInteger(output, 0x80, 7, staticEntryCount+len(e.remembered)-index)
 	}
 	size, limit := len(f.Name)+len(f.Value)+entryOverhead, min(e.maxSize, maxRememberedSize)
 	if size > limit {

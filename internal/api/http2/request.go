@@ -200,12 +200,17 @@ func (s *Session) decodeBlock(block []byte, head *parsedHead) *connectionError {
 	var target []byte
 	listSize := 0
 	for len(reader.rest) > 0 && listSize <= maxBlockFactor*limits.MaxHeadSize {
-		s.decoder.readField(&reader, &f)
+		if first := reader.rest[0]; first >= 0x80 && first < 0xff { // Most fields are an index of one byte.
+			reader.rest = reader.rest[1:]
+			s.decoder.loadEntry(&reader, int(first&0x7f), &f)
+		} else {
+			s.decoder.readField(&reader, &f)
+		}
 		listSize += len(f.name) + len(f.value) + entryOverhead
 		if listSize <= limits.MaxHeadSize {
 			head.addField(&f)
 		}
-		if string(f.name) == ":path" {
+		if f.kind == pathField {
 			target = f.value
 		}
 	}

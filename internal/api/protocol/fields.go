@@ -2,8 +2,9 @@ package protocol
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strings"
+
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 )
 
 // FieldKind identifies the name of a request's field.
@@ -127,14 +128,7 @@ func IsHost(text []byte) bool { return hasOnly(text, hostClass) }
 
 // IsFieldValue reports whether text has no control character other than a tab.
 func IsFieldValue(text []byte) bool {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	for ; len(text) >= 8; text = text[8:] {
-		// No high bit is set if all eight bytes are from 0x20 to 0x7e.
-		if word := binary.LittleEndian.Uint64(text); ((word-' '*ones)|(word+ones)|word)&highBits != 0 {
-			break
-		}
-	}
-	return hasOnly(text, valueClass)
+	return hasOnly(text[ascii.CountPrintable(text, 0, 0):], valueClass)
 }
 
 // TrimWhitespace removes the spaces and tabs around text.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 )
 
 // Head has the parts of a request's line and header fields that the API interprets.
@@ -75,7 +77,7 @@ func (h *Head) SetTarget(target []byte) bool {
 	if string(target) == "*" {
 		return string(h.Method) == "OPTIONS"
 	}
-	return len(target) > 0 && target[0] == '/' && hasOnly(target, targetClass)
+	return len(target) > 0 && target[0] == '/' && hasOnly(target[ascii.CountPrintable(target, ' ', '#'):], targetClass)
 }
 
 // Cause classifies a Refusal.

@@ -23,7 +23,7 @@ func appendHoldID(buffer []byte, prefix string, id schema.HoldID) []byte {
 func appendHold(buffer []byte, hold *schema.HoldView) []byte {
 	buffer = appendLines(appendString(appendHoldID(buffer, `{"hold_id":`, hold.ID), `,"customer_id":`, hold.Customer), hold.Lines)
 	buffer = appendTimestamp(appendTimestamp(buffer, `,"created_at":`, hold.CreatedAt), `,"expires_at":`, hold.ExpiresAt)
-	if buffer = appendString(buffer, `,"status":`, hold.Status.String()); hold.Status == schema.HoldUsed {
+	if buffer = appendText(buffer, `,"status":`, hold.Status.String()); hold.Status == schema.HoldUsed {
 		buffer = appendOrderID(buffer, `,"order_id":`, hold.GetOrderID())
 	}
 	return append(buffer, '}')

@@ -7,12 +7,20 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"heathmoor.example/checkoutdb/internal/base/ascii"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // In each function of this file, prefix is the literal JSON text before the value, such as `,"total":`.
 
-func appendString[Text string | []byte](buffer []byte, prefix string, text Text) []byte {
+func appendString(buffer []byte, prefix string, text []byte) []byte {
+	if ascii.CountUnescaped(text) == len(text) {
+		return append(append(append(append(buffer, prefix...), '"'), text...), '"')
+	}
+	return appendText(buffer, prefix, text)
+}
+
+func appendText[Text string | []byte](buffer []byte, prefix string, text Text) []byte {
 	// The only error is invalid UTF-8 in an error message's excerpt, which AppendQuote replaces with U+FFFD.
 	buffer, _ = jsontext.AppendQuote(append(buffer, prefix...), text)
 	return buffer
@@ -20,7 +28,10 @@ func appendString[Text string | []byte](buffer []byte, prefix string, text Text)
 
 // AppendInteger appends prefix and value.
 func AppendInteger(buffer []byte, prefix string, value int64) []byte {
-	return strconv.AppendInt(append(buffer, prefix...), value, 10)
+	if buffer = append(buffer, prefix...); uint64(value) < 10 {
+		return append(buffer, byte('0'+value))
+	}
+	return strconv.AppendInt(buffer, value, 10)
 }
 
 // AppendBool appends prefix and value.
@@ -40,6 +51,19 @@ func appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byt
 	buffer = timestamp.AppendFormat(append(append(buffer, prefix...), '"'), time.RFC3339)
 	fraction := timestamp.Nanosecond() / int(time.Millisecond)
 	return append(buffer[:len(buffer)-len("Z")], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z', '"')
+}
+
+// timestampCache has the last result of appendTimestamp. The checkouts of one batch have few different times.
+type timestampCache struct {
+	unixMilliseconds int64
+	text             []byte
+}
+
+func (c *timestampCache) appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byte {
+	if c.text == nil || c.unixMilliseconds != unixMilliseconds {
+		c.unixMilliseconds, c.text = unixMilliseconds, appendTimestamp(c.text[:0], "", unixMilliseconds)
+	}
+	return append(append(buffer, prefix...), c.text...)
 }
 
 // appendStatus takes a nil status for the response to a checkout, whose replay must equal an earlier release's response.

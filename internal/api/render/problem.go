@@ -104,7 +104,7 @@ func appendProblemMembers(buffer []byte, outcome Outcome, detail string) []byte 
 	if detail == "" {
 		detail = problems[outcome].detail
 	}
-	buffer = appendString(buffer, `{"title":`, http.StatusText(outcome.GetStatusCode()))
+	buffer = appendText(buffer, `{"title":`, http.StatusText(outcome.GetStatusCode()))
 	buffer = AppendInteger(buffer, `,"status":`, int64(outcome.GetStatusCode()))
-	return appendString(appendString(buffer, `,"code":`, outcome.String()), `,"detail":`, detail)
+	return appendText(appendText(buffer, `,"code":`, outcome.String()), `,"detail":`, detail)
 }

@@ -8,7 +8,10 @@ import (
 )
 
 // Renderer converts the bodies of the groups' responses. It reuses its scratch space, so it is not concurrent.
-type Renderer struct{ request schema.Request }
+type Renderer struct {
+	request    schema.Request
+	timestamps timestampCache
+}
 
 // AppendFunc appends the JSON form of one encoded item.
 type AppendFunc func(r *Renderer, buffer, item []byte) ([]byte, error)
@@ -77,7 +80,7 @@ func AppendCheckoutOutcome(buffer []byte, record *schema.Record) []byte {
 	if record.Code == schema.OK {
 		return append(appendOrderID(buffer, `{"status":"committed","order_id":`, record.GetOrderID()), '}')
 	}
-	buffer = appendString(buffer, `{"status":"declined","code":`, record.Code.String())
+	buffer = appendText(buffer, `{"status":"declined","code":`, record.Code.String())
 	if len(record.SKU) > 0 {
 		buffer = appendString(buffer, `,"sku":`, record.SKU)
 	}
@@ -95,7 +98,7 @@ func (r *Renderer) AppendKeyRecord(buffer, item []byte) ([]byte, error) {
 	if err != nil {
 		return buffer, err
 	}
-	buffer = appendString(buffer, `{"operation":`, operationNames[schema.PeekOperation(record.Request)])
+	buffer = appendText(buffer, `{"operation":`, operationNames[schema.PeekOperation(record.Request)])
 	buffer = AppendInteger(buffer, `,"status_code":`, int64(GetRecordStatusCode(&record)))
 	buffer, err = r.AppendRecord(append(buffer, `,"body":`...), &record)
 	return append(buffer, '}'), err
@@ -136,7 +139,7 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status *sch
 	if cart.Hold != nil {
 		buffer = appendString(buffer, `,"hold_id":`, cart.Hold.Text)
 	}
-	buffer = appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
+	buffer = r.timestamps.appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
 	if status != nil && len(status.Progress.Quantities) > 0 {
 		buffer = appendRefundedLines(buffer, cart, status)
 	}

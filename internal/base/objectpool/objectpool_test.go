@@ -28,3 +28,22 @@ func TestPoolNeverSharesAnObjectAndShrinksAfterBacklog(t *testing.T) {
 		t.Fatalf("an empty pool returned index %d and has %d blocks, expected 0 and %d", index, len(p.blocks), maxIdleBlockCount)
 	}
 }
+
+func TestPoolShrinksToRecentLoad(t *testing.T) {
+	var p Pool[int]
+	for range 100 * blockSize {
+		p.Take()
+	}
+	for index := range uint32(100 * blockSize) {
+		if index != 10*blockSize {
+			p.Release(index)
+		}
+	}
+	for range 10 * trimInterval {
+		_, index := p.Take()
+		p.Release(index)
+	}
+	if len(p.blocks) != 11 {
+		t.Fatalf("the pool has %d blocks, expected 11, of which the last is in use", len(p.blocks))
+	}
+}

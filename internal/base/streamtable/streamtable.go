@@ -26,10 +26,20 @@ func (t *Table[T]) Len() int { return t.count }
 // Add requires an ID above all earlier ones.
 func (t *Table[T]) Add(id uint32, stream *T) {
 	if len(t.entries) == cap(t.entries) && 2*t.count <= len(t.entries) {
-		t.entries = slices.DeleteFunc(t.entries, func(entry streamEntry[T]) bool { return entry.stream == nil })
+		t.removeClosedEntries()
 	}
 	t.entries = append(t.entries, streamEntry[T]{id, stream})
 	t.count++
+}
+
+// removeClosedEntries leaves those in the newer half, unless it must. Their gaps would make findIndex search.
+func (t *Table[T]) removeClosedEntries() {
+	isClosed := func(entry streamEntry[T]) bool { return entry.stream == nil }
+	half := len(t.entries) / 2
+	keptCount := len(slices.DeleteFunc(t.entries[:half], isClosed))
+	if t.entries = slices.Delete(t.entries, keptCount, half); 2*keptCount >= half {
+		t.entries = slices.DeleteFunc(t.entries, isClosed)
+	}
 }
 
 func (t *Table[T]) findIndex(id uint32) (index int, exists bool) {

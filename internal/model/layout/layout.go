@@ -114,6 +114,10 @@ func (l *Layout) ListGroups(kind Kind) []*Group { return l.byKind[kind] }
 // FindGroup returns the group of a kind that owns slot.
 func (l *Layout) FindGroup(kind Kind, slot Slot) GroupID {
 	groups := l.byKind[kind]
+	// The ranges are usually equal. A search mispredicts half of its branches.
+	if g := groups[int(slot)%SlotCount*len(groups)/SlotCount]; g.FirstSlot <= slot && slot < g.EndSlot {
+		return g.ID
+	}
 	return groups[sort.Search(len(groups)-1, func(i int) bool { return slot < groups[i].EndSlot })].ID
 }
 

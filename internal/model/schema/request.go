@@ -248,13 +248,18 @@ func (r *Request) WritesOff(sku []byte) bool {
 // MaxPageSize is the largest Request.Limit.
 const MaxPageSize = 10_000
 
+// Reset empties r, and keeps the capacity of its slices.
+func (r *Request) Reset() {
+	lines, metadata, rows := r.Cart.Lines[:0], r.Cart.Metadata[:0], r.Rows[:0]
+	*r = Request{} // The compiler would build any other literal on the stack, and copy it.
+	r.Cart.Lines, r.Cart.Metadata, r.Rows = lines, metadata, rows
+}
+
 // Decode replaces r, reusing the capacity of its slices.
 func (r *Request) Decode(data []byte) error {
 	reader := codec.NewReader(data)
-	*r = Request{
-		Operation: Operation(reader.ReadUint8()), Owner: reader.ReadBytes(), Key: reader.ReadBytes(),
-		Cart: Cart{Lines: r.Cart.Lines[:0], Metadata: r.Cart.Metadata[:0]}, Rows: r.Rows[:0],
-	}
+	r.Reset()
+	r.Operation, r.Owner, r.Key = Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
 	switch r.Operation {
 	case Checkout:
 		if r.Cart.read(&reader); r.Cart.Hold != nil {
