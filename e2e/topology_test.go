@@ -242,7 +242,13 @@ func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	})
 	waitForLog(c, "payment-3", "cluster_version=2")
 
+	// The old commands would leave out a new table.
+	requireCommandError(t, c.Cluster, "cluster version 2 is active", "backup", "--out", t.TempDir())
 	old := detachMachine(c, "payment-3")
+	_, err := clustertest.RunCommand(t, "dump", "--data", filepath.Join(old.directory, "data"), "--out", t.TempDir())
+	if !strings.Contains(fmt.Sprint(err), "cluster version 2 is active") {
+		t.Errorf("the old dump command returned the error %v, expected a refusal", err)
+	}
 	if oldNode := old.startNode(); oldNode.WaitForExit() != 1 || !strings.Contains(oldNode.ReadOutput(), "cluster version 2 is active, but this binary supports version 1") {
 		t.Fatalf("the old binary printed:\n%s", oldNode.ReadOutput())
 	}

@@ -71,8 +71,9 @@ func (n *node) loadConfig() error {
 	if stored == nil {
 		latest, source = file.GetTopology(), config.FileName
 	}
-	// The file has the cluster's first version, which may since have been raised.
-	if err := checkClusterVersion(latest); err != nil && (stored != nil || latest.ClusterVersion > version.Supported.Max) {
+	// The file has the cluster's first version, which may since have been raised. Below Supported.Min, stored data may have
+	// formats that this binary no longer reads.
+	if err := version.CheckSupported(latest.ClusterVersion); err != nil && (stored != nil || latest.ClusterVersion > version.Supported.Max) {
 		return fmt.Errorf("%s: %w", source, err)
 	}
 	n.topology.gate.Activate(latest.ClusterVersion)
@@ -116,14 +117,6 @@ func (n *node) readTopology(path string) (*layout.Topology, error) {
 		return nil, err
 	}
 	return layout.DecodeTopology(content)
-}
-
-func checkClusterVersion(topology *layout.Topology) error {
-	// Below Supported.Min, the data may have formats that this binary no longer reads.
-	if !version.Supported.Contains(topology.ClusterVersion) {
-		return fmt.Errorf("cluster version %d is active, but this binary supports %v; run a release that supports it", topology.ClusterVersion, version.Supported)
-	}
-	return nil
 }
 
 func (n *node) newTopologyOptions() *core.TopologyOptions {
@@ -197,7 +190,7 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 	if err := errors.Join(n.saveTopology(topology), n.raiseGenerations()); err != nil {
 		return err
 	}
-	if err := checkClusterVersion(topology); err != nil {
+	if err := version.CheckSupported(topology.ClusterVersion); err != nil {
 		stop(err)
 		return nil
 	}

@@ -39,6 +39,14 @@ func (r Range) String() string {
 	return fmt.Sprintf("versions %d to %d", r.Min, r.Max)
 }
 
+// CheckSupported returns an error unless this binary supports the version active.
+func CheckSupported(active Version) error {
+	if !Supported.Contains(active) {
+		return fmt.Errorf("cluster version %d is active, but this binary supports %v; run a release that supports it", active, Supported)
+	}
+	return nil
+}
+
 // Offer is what a node states in a handshake.
 type Offer struct {
 	Supported Range

@@ -50,7 +50,9 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 
 func (c *Cluster) addPoint(ctx context.Context, d *backupfile.Directory, progress *Progress) (*Summary, error) {
 	b := &backupRun{Cluster: c, directory: d, progress: progress, manifest: &backupfile.Manifest{ClusterID: fmt.Sprint(c.config.ClusterID)}}
-	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.findIncludedPoints, b.copyAppendOnlyParts, b.recordPositions} {
+	for _, step := range []func(context.Context) error{
+		b.planParts, b.copyMutableParts, b.findIncludedPoints, b.copyAppendOnlyParts, b.recordPositions, b.recheckClusterVersion,
+	} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -62,6 +64,15 @@ func (c *Cluster) addPoint(ctx context.Context, d *backupfile.Directory, progres
 	summary := Summarize(b.manifest)
 	summary.CopiedBytes, summary.DivergentIDs = b.copiedBytes.Load(), divergentIDs
 	return summary, nil
+}
+
+// recheckClusterVersion covers an upgrade that was finalized during the run.
+func (b *backupRun) recheckClusterVersion(ctx context.Context) error {
+	followed, err := b.client.FollowTopology(ctx)
+	if err != nil {
+		return err
+	}
+	return checkClusterVersion(followed.Config)
 }
 
 func (b *backupRun) planParts(context.Context) (err error) {

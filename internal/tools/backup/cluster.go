@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -47,11 +48,19 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkClusterVersion(access.Config); err != nil {
+		return nil, err
+	}
 	return &Cluster{
 		config: access.Config, layout: access.Config.Layout,
 		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: max(maxConcurrency, len(access.Config.Layout.Groups))}, progressTimeout),
 		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
+}
+
+// checkClusterVersion refuses a later version, whose new tables a backup would lack.
+func checkClusterVersion(live *config.Config) error {
+	return version.CheckSupported(max(live.GetTopology().ClusterVersion, version.Supported.Min))
 }
 
 // repeatAfterCutovers runs a command again, with the next groups, whenever a resize has retired one of its groups.

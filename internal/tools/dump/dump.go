@@ -102,7 +102,7 @@ func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, er
 		groupIDs = append(groupIDs, group.ID)
 	}
 	logs, logDamage, err := wal.ReadLogs(wal.NewOSFileSystem(d.disk.GetLogDirectory()), groupIDs)
-	if errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, wal.ErrNewerFormat) {
 		return nil, err
 	} else if err != nil { // The stores have all but the last seconds.
 		logDamage = err

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
@@ -45,6 +46,9 @@ func (d *dumpRun) loadTopology() error {
 		return fmt.Errorf("--topology: %w", err)
 	} else if err != nil {
 		d.topology = d.config.GetTopology()
+	}
+	if err := version.CheckSupported(max(d.topology.ClusterVersion, version.Supported.Min)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	for _, name := range d.disk.ListStoreNames() {
 		if resizedGroupName.MatchString(name) && !slices.ContainsFunc(d.topology.Groups, func(group layout.PlacedGroup) bool { return group.Name == name }) {
