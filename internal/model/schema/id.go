@@ -1,10 +1,10 @@
 package schema
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -92,7 +92,7 @@ func ParseOrderID(text []byte) (OrderID, bool) {
 		return OrderID{}, false
 	}
 	id := OrderID{Slot: layout.Slot(binary.BigEndian.Uint16(raw[:])), Attempt: ParseAttemptKey(raw[:])}
-	return id, id.Slot < layout.SlotCount && !bytes.ContainsAny(text, "ABCDEF")
+	return id, id.Slot < layout.SlotCount && !slices.ContainsFunc(text, func(digit byte) bool { return 'A' <= digit && digit <= 'F' })
 }
 
 func (id OrderID) append(buffer []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -85,6 +86,10 @@ func (l *leader) readForCheck(a *attempt, read func(state.Reader), evaluate func
 
 // checkOperation runs operation.Spec.Check.
 func (l *leader) checkOperation(a *attempt) {
+	if l.isBelowHoldLimit(a.Plan) {
+		l.FinishCheck(&a.Attempt)
+		return
+	}
 	code, checkStore := a.Plan.Spec.Check(a.Plan, l.attempts.ListProposedCommits(a.Plan.OwnerHash))
 	evaluate := func() {
 		if code != schema.OK {
@@ -97,6 +102,18 @@ func (l *leader) checkOperation(a *attempt) {
 	}
 	evaluate()
 	l.FinishCheck(&a.Attempt)
+}
+
+// isBelowHoldLimit is true for most holds whose check would pass, and reads no row.
+func (l *leader) isBelowHoldLimit(plan *operation.Plan) bool {
+	if plan.Spec.Operation != schema.Hold {
+		return false
+	}
+	limit := schema.MaxActiveHoldCount
+	for range l.attempts.ListProposedCommits(plan.OwnerHash) {
+		limit--
+	}
+	return l.table.Holds.HasFewerActive(plan.OwnerHash, limit)
 }
 
 // abortSlowLimitChecks releases the reservations that wait for a count.

@@ -39,7 +39,7 @@ func (c *Coordinator) EncodeMetadata() []byte {
 func (c *Coordinator) Restore(encoded []byte) error {
 	c.metadata, c.maintainer.MaintenanceState = metadata{}, schema.MaintenanceState{}
 	c.state.ReconciledTerm, c.state.NeedsSalvage = 0, false
-	c.table.Holds.Unpaired = nil
+	c.table.Holds.Reset()
 	c.resharder.ResetState()
 	c.setLayout(c.resharder.GetLayout())
 	if len(encoded) == 0 {

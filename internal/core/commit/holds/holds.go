@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -77,6 +78,7 @@ func CountActive(reader state.Reader, customer []byte) (count int) {
 type Store interface {
 	Get(table state.Table, key []byte) (value []byte, isFound bool)
 	Put(table state.Table, key, value []byte)
+	StartRead(read func(state.Reader), done func(isComplete bool))
 }
 
 // UnpairedCounts has the number of holds without an end, and of ends without a hold, by the minute of their expiry. It has no zeros.
@@ -105,17 +107,69 @@ func (c UnpairedCounts) FindActiveFrom(limit int64) int64 {
 
 // Writer changes both tables.
 type Writer struct {
-	Store Store
+	Store  Store
+	Hasher index.Hasher
 	// Unpaired is nil, or has observed every write since the tables were empty.
 	Unpaired UnpairedCounts
-	buffer   []byte
+	// counts is nil until the first call of Write.
+	counts            *entryCounts
+	recentWriteCount  int
+	buffer, onlyEntry []byte
 }
 
-// Write stores the creation or the end of a hold. The two cancel each other in the customer's row, so a restore may load
-// them in either order.
-func (w *Writer) Write(hold *schema.HoldView, skus index.SKUFilter) {
-	isEnd := hold.Status != schema.HoldActive
+// Reset follows a replacement of the store's contents.
+func (w *Writer) Reset() { w.Unpaired, w.counts = nil, nil }
+
+// HasFewerActive returns true only if the customer has fewer than count active holds. It reads no row.
+func (w *Writer) HasFewerActive(customerHash uint64, count int) bool {
+	bound, isKnown := w.counts.getBound(customerHash)
+	return isKnown && bound < count
+}
+
+// TakeRecentUse reports whether Write was called often enough, since the last call, to pay for PrefetchCustomer.
+func (w *Writer) TakeRecentUse() (isBusy bool) {
+	const minWriteCount = 8
+	isBusy, w.recentWriteCount = w.recentWriteCount >= minWriteCount, 0
+	return isBusy
+}
+
+// PrefetchCustomer announces a call of Write or HasFewerActive.
+func (w *Writer) PrefetchCustomer(customerHash uint64) {
+	if w.counts != nil {
+		cpucache.PrefetchValue(&w.counts.counters[getCounterIndex(customerHash)])
+	}
+}
+
+// Write stores a new hold, or the end of an active one.
+func (w *Writer) Write(hold *schema.HoldView, customerHash uint64) {
+	if w.recentWriteCount++; w.counts == nil {
+		w.counts = scanCounts(w.Store, w.Hasher)
+	}
+	var row []byte
+	switch bound, isKnown := w.counts.getBound(customerHash); {
+	case isKnown && bound == 0:
+	case isKnown && bound == 1 && hold.Status != schema.HoldActive: // The row has only this hold.
+		w.onlyEntry = append(hold.ID.Attempt.AppendKey(w.onlyEntry[:0]), 0, 0, 0)
+		row = w.onlyEntry
+	default:
+		row, _ = w.Store.Get(state.CustomerHolds, hold.Customer)
+	}
+	if w.counts.observeWrite(customerHash, w.writeRows(hold, row)) {
+		w.counts = nil
+	}
+}
+
+// Restore is Write for another cluster's record. A hold and its end cancel each other in the customer's row, so they may
+// arrive in either order.
+func (w *Writer) Restore(hold *schema.HoldView) {
+	w.counts = nil
 	row, _ := w.Store.Get(state.CustomerHolds, hold.Customer)
+	w.writeRows(hold, row)
+}
+
+// writeRows takes the customer's current row, and returns the change of its number of entries.
+func (w *Writer) writeRows(hold *schema.HoldView, row []byte) (addedEntryCount int) {
+	isEnd := hold.Status != schema.HoldActive
 	w.buffer = w.buffer[:0]
 	hasCounterpart := false
 	for entry := range slices.Chunk(row, entrySize) {
@@ -126,14 +180,20 @@ func (w *Writer) Write(hold *schema.HoldView, skus index.SKUFilter) {
 		}
 	}
 	if !hasCounterpart {
+		var skus index.SKUFilter
+		for i := range hold.Lines {
+			skus |= w.Hasher.HashSKU(hold.Lines[i].SKU)
+		}
 		w.buffer = codec.AppendBool(binary.BigEndian.AppendUint16(hold.ID.Attempt.AppendKey(w.buffer), uint16(skus)), isEnd)
 	}
 	if w.Unpaired != nil {
 		w.Unpaired.observeWrite(hold.ExpiresAt, hasCounterpart)
 	}
+	addedEntryCount = (len(w.buffer) - len(row)) / entrySize
 	w.Store.Put(state.CustomerHolds, hold.Customer, w.buffer)
 	if isEnd || !hasCounterpart {
 		w.buffer = hold.Append(Position{hold.ExpiresAt, hold.ID}.AppendKey(w.buffer[:0]))
 		w.Store.Put(state.Holds, w.buffer[:keySize], w.buffer[keySize:])
 	}
+	return addedEntryCount
 }

@@ -10,7 +10,11 @@ import (
 func (w *commitWriter) WriteHold(commit operation.Commit) {
 	_ = w.request.Decode(commit.Request) // It was decoded before it was logged.
 	hold := schema.NewHoldView(&schema.Record{Attempt: commit.Attempt, CreatedAt: commit.CreatedAt, Request: commit.Request}, &w.request)
-	w.Holds.Write(&hold, w.HashCart(commit.Request))
+	if w.source == ownRecord {
+		w.Holds.Write(&hold, commit.OwnerHash)
+	} else {
+		w.Holds.Restore(&hold)
+	}
 }
 
 // FindHold returns an encoded schema.HoldView, or nil.

@@ -35,7 +35,7 @@ type Table struct {
 
 // NewTable returns a Table that writes through put.
 func NewTable(put state.PutFunc, hashSeed uint64) *Table {
-	return &Table{Writer: index.NewWriter(put, hashSeed), put: put}
+	return &Table{Writer: index.NewWriter(put, hashSeed), Holds: holds.Writer{Hasher: index.Hasher(hashSeed)}, put: put}
 }
 
 // mustDecodeRecord decodes bytes that this cluster wrote and that a checksum has covered since.
