@@ -38,7 +38,7 @@ func (c *Config) PlaceResizedGroups(nodeCounts map[string]int, isUsable func(Nod
 		if count <= 0 || count%layout.ReplicaCount != 0 {
 			return nil, fmt.Errorf("--%s-nodes is %d; expected a positive multiple of %d", role, count, layout.ReplicaCount)
 		}
-		kept := c.listReusableSets(role)
+		kept := c.listReusableSets(role, isUsable)
 		kept = kept[:min(len(kept), count/layout.ReplicaCount)]
 		added, err := c.buildSetsFromSpares(role, count/layout.ReplicaCount-len(kept), isUsable)
 		if err != nil {
@@ -55,15 +55,16 @@ func (c *Config) PlaceResizedGroups(nodeCounts map[string]int, isUsable func(Nod
 	return groups, err
 }
 
-// listReusableSets starts with the set of the metadata group, which cannot move, and ends with those that have only retired groups.
-func (c *Config) listReusableSets(role string) []replicaSet {
+// listReusableSets starts with the set of the metadata group, which cannot move, and ends with the usable ones that have only retired groups.
+func (c *Config) listReusableSets(role string, isUsable func(Node) bool) []replicaSet {
 	groups := []*layout.Group{c.Layout.Metadata}
 	for kind := range layout.Metadata {
 		groups = append(groups, c.Layout.ListGroups(kind)...)
 	}
 	for i := range c.Layout.Groups {
-		if c.Layout.Groups[i].State == layout.RetiredGroup {
-			groups = append(groups, &c.Layout.Groups[i])
+		group := &c.Layout.Groups[i]
+		if group.State == layout.RetiredGroup && !slices.ContainsFunc(group.Members[:], func(member layout.NodeID) bool { return !isUsable(c.Nodes[member]) }) {
+			groups = append(groups, group)
 		}
 	}
 	return slices.DeleteFunc(listSets(groups), func(set replicaSet) bool { return c.Nodes[set[0]].Role != role })

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,5 +56,21 @@ func TestResizeRefusesUnsuitableSpares(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("%+v has the error %v", test, err)
 		}
+	}
+}
+
+func TestResizeReusesFreedSetOnlyIfItRuns(t *testing.T) {
+	c, nodeCounts := addOrderSpares(t, "aabbcaabbc"), map[string]int{RoleOrder: 10, RolePayment: 5}
+	placeLastSet := func(stoppedName string) (set replicaSet) {
+		groups, err := c.PlaceResizedGroups(nodeCounts, func(node Node) bool { return node.Name != stoppedName })
+		requireNoError(t, err)
+		sets := listSets(layout.New(groups, 0).ListActiveGroups())
+		return sets[slices.IndexFunc(sets, func(s replicaSet) bool { return s[0] >= 2*layout.ReplicaCount })]
+	}
+	freed := placeLastSet("")
+	retired := layout.Group{ID: layout.GroupID(len(c.Layout.Groups)), State: layout.RetiredGroup, Members: freed, EndSlot: layout.SlotCount}
+	c.Layout = c.Layout.ReplaceGroups(append(slices.Clone(c.Layout.Groups), retired))
+	if running, stopped := placeLastSet(""), placeLastSet(c.Nodes[freed[0]].Name); running != freed || stopped == freed {
+		t.Errorf("the resize uses %v while the freed set %v runs, and %v while one member is stopped", running, freed, stopped)
 	}
 }

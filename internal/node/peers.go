@@ -45,7 +45,10 @@ func (n *node) listPeers(clusterConfig *config.Config) []transport.Peer {
 	for i, peer := range clusterConfig.ListMachines() {
 		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, AddressGeneration: peer.Generation, Generation: n.generations.Get(peer.ID)}
 	}
-	isBound := func(node layout.NodeID) bool { return clusterConfig.Nodes[node].Machine != layout.MachineID(node) }
+	// A binding also moves a retired machine to the index that its spare has left.
+	isBound := func(node layout.NodeID) bool {
+		return clusterConfig.Nodes[node].Machine != layout.MachineID(node) && !clusterConfig.Nodes[node].IsRetired
+	}
 	for node, neighbors := range listNeighbors(clusterConfig.Layout, isBound) {
 		peers[node].Neighbors = neighbors
 	}

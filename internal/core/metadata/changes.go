@@ -79,7 +79,7 @@ func RemoveMachines(names []string) Change {
 			case id < 0:
 				return fmt.Errorf("the cluster has no node with the name %q", name)
 			case assignments[id].State == layout.MemberMachine:
-				return fmt.Errorf("node %s has replicas; only a spare or a gateway can be removed", name)
+				return fmt.Errorf("node %s has replicas; only a spare or a gateway can be removed, and a node that a resize has freed becomes a spare after retired_group_retention", name)
 			case assignments[id].State == layout.UnassignedMachine:
 				t.Machines[id].IsRemoved = true
 			}

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"errors"
-	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -25,6 +24,8 @@ type machine struct {
 	layout.Assignment
 	// report is nil if the machine is silent.
 	report *Report
+	// isServing means that it hosts an active group. isFreed means that a resize has retired or deleted all its groups.
+	isServing, isFreed bool
 }
 
 // replicaSet is in the order of Report.SilentTicks.
@@ -41,6 +42,15 @@ func newCluster(t *layout.Topology, reports Reports) *cluster {
 			m.report = &report
 		}
 		c.machines, machinesByNode[m.Node] = append(c.machines, m), m
+	}
+	isNeeded := map[layout.NodeID]bool{}
+	for _, g := range t.Groups {
+		for _, member := range g.Members {
+			if m := machinesByNode[member]; m != nil {
+				isNeeded[member] = isNeeded[member] || g.State <= layout.ActiveGroup
+				m.isServing, m.isFreed = m.isServing || g.State == layout.ActiveGroup, !isNeeded[member]
+			}
+		}
 	}
 	for _, members := range t.ListReplicaSets() {
 		var set replicaSet
@@ -66,10 +76,7 @@ func (s replicaSet) countReports(condition func(*Report) bool) (count int) {
 // A set that has only importing or retired groups may be gone for good, and must not block the changes that release it.
 func (c *cluster) isKnownToQuorums(stamp layout.Stamp) bool {
 	for _, set := range c.sets {
-		isServed := func(g layout.PlacedGroup) bool {
-			return g.State == layout.ActiveGroup && g.FindMember(set[0].Node) >= 0
-		}
-		if set.countReports(func(r *Report) bool { return r.Stamp == stamp }) < quorumSize && slices.ContainsFunc(c.Groups, isServed) {
+		if set.countReports(func(r *Report) bool { return r.Stamp == stamp }) < quorumSize && set[0].isServing {
 			return false
 		}
 	}
@@ -80,6 +87,9 @@ func (c *cluster) isKnownToQuorums(stamp layout.Stamp) bool {
 func (c *cluster) findDownZone() string {
 	totalCounts, silentCounts := map[string]int{}, map[string]int{}
 	for _, m := range c.machines {
+		if m.isFreed && m.report == nil { // An operator may have switched it off.
+			continue
+		}
 		if totalCounts[m.Zone]++; m.report == nil {
 			silentCounts[m.Zone]++
 		}

@@ -42,3 +42,16 @@ func TestRepeatedStartResizePlansOnce(t *testing.T) {
 		t.Errorf("another resize has the error %v, expected a refusal", err)
 	}
 }
+
+func TestStoppedFreedNodesBlockNoReplacement(t *testing.T) {
+	f := newFixture(2)
+	moved := f.topology.Groups[1]
+	moved.ID, moved.Step, moved.Members = 2, 1, [layout.ReplicaCount]layout.NodeID{15, 16, 17, 18, 19}
+	f.topology.Groups = append(f.topology.Groups, moved)
+	f.topology.Groups[1].State = layout.RetiredGroup
+	f.stopMachines(listSetMembers(5)...)
+	f.killMembers(2)
+	if obstacles := startReplacement(f.topology, f.newObservation()); obstacles != nil || f.findMachine(2) != 12 {
+		t.Errorf("node 2 runs on machine %d with the obstacles %v, expected the spare 12", f.findMachine(2), obstacles)
+	}
+}
