@@ -89,11 +89,11 @@ func placeGroupsOnSets(nodes []Node, orderSets, paymentSets []replicaSet, counts
 	return groups, nil
 }
 
-// selectCoordinatorSets returns the sets that host order groups. With as many groups as sets in the order database,
-// each set hosts one, so those of the inventory groups are left out.
+// selectCoordinatorSets returns the sets that host order groups. Those of the inventory groups are left out if the order
+// groups divide evenly among the others, and not among all.
 func selectCoordinatorSets(sets []replicaSet, orderCount, inventoryCount int) []replicaSet {
 	selected := slices.Clone(sets)
-	if orderCount > 0 && orderCount+inventoryCount == len(sets) {
+	if otherCount := len(sets) - inventoryCount; otherCount > 0 && orderCount%otherCount == 0 && orderCount%len(sets) != 0 {
 		for i := inventoryCount - 1; i >= 0; i-- {
 			index := i * len(sets) / inventoryCount
 			selected = slices.Delete(selected, index, index+1)

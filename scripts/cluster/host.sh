@@ -10,6 +10,8 @@
 #   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
 #   audit                       Scan its shards of an idle cluster, into audit.SHARD.json for audit-merge.
 #   sample NAME TIME SECONDS    Write the host's and its nodes' counters at TIME and SECONDS later to NAME.HOST.usage.
+#   monitor NAME TIME SECONDS   Write the host's busy and steal time and its nodes' CPU time, each second, to NAME.HOST.cpu.
+#   profile NAME TIME SECONDS   Write a CPU profile of each of its nodes to NAME.NODE.pprof.
 # Environment: CHECKOUTDB (the binary), DATA_DIRECTORY, RUN_DIRECTORY (memory-backed) and OUTPUT_DIRECTORY.
 set -euo pipefail
 directory=${1:?CLUSTER_DIRECTORY is missing}
@@ -78,23 +80,40 @@ run_shards() {
   return $status
 }
 
+# Prints a node's response to an operator's request.
+fetch_path() {
+  local name=$1 path=$2 timeout_seconds=$3 address scheme=https
+  address=$(awk -v name="$name" '$3 == name {print $4}' "$directory/nodes")
+  if grep -q '^api_tls = false' "$config/cluster.toml" || [[ $address == 127.* ]]; then scheme=http; fi
+  curl -sf --max-time "$timeout_seconds" --cacert "$config/ca.pem" -H @<(echo "Authorization: Bearer $(<"$config/admin.token")") "$scheme://$address$path"
+}
+
 # Prints lines of "SAMPLE_INDEX HOST_OR_NODE COUNTER VALUE".
 print_counters() {
   local ticks
   ticks=$(getconf CLK_TCK)
   echo "$1 $host time $(date +%s.%N)"
   echo "$1 $host cores $(nproc)"
-  awk -v prefix="$1 $host" -v ticks="$ticks" '/^cpu / {print prefix, "host_cpu_seconds", ($2 + $3 + $4 + $7 + $8) / ticks}' /proc/stat
+  awk -v prefix="$1 $host" -v ticks="$ticks" '/^cpu / {print prefix, "host_cpu_seconds", ($2 + $3 + $4 + $7 + $8) / ticks
+    print prefix, "host_steal_seconds", $9 / ticks}' /proc/stat
   for name in "${names[@]}"; do
     pid=$(find_process "$name") || continue
     awk -v prefix="$1 $name" -v ticks="$ticks" -v page_size="$(getconf PAGESIZE)" \
       '{print prefix, "cpu_seconds", ($14 + $15) / ticks; print prefix, "resident_mib", $24 * page_size / 2^20}' "/proc/$pid/stat"
-    address=$(awk -v name="$name" '$3 == name {print $4}' "$directory/nodes")
-    scheme=https
-    if grep -q '^api_tls = false' "$config/cluster.toml" || [[ $address == 127.* ]]; then scheme=http; fi
-    curl -s --max-time 2 --cacert "$config/ca.pem" -H @<(echo "Authorization: Bearer $(<"$config/admin.token")") "$scheme://$address/metrics" |
-      awk -v prefix="$1 $name" 'sub(/^checkoutdb_/, "") && /^(peer_|log_sync|group_busy)/ {print prefix, $0}' || true
+    fetch_path "$name" /metrics 2 |
+      awk -v prefix="$1 $name" 'sub(/^checkoutdb_/, "") && /^(peer_|log_sync|group_busy|loop_busy)/ {print prefix, $0}' || true
   done
+}
+
+# Prints lines of "TIME HOST BUSY_TICKS STEAL_TICKS NODE_TICKS". It starts no process but sleep, to stay cheap beside the nodes.
+print_ticks() {
+  local user nice system irq softirq steal node_ticks=0 pid fields
+  read -r _ user nice system _ _ irq softirq steal _ </proc/stat
+  for name in "${names[@]}"; do
+    { read -r pid <"$run_directory/$name.pid" && read -ra fields <"/proc/$pid/stat"; } 2>/dev/null || continue
+    node_ticks=$((node_ticks + fields[13] + fields[14]))
+  done
+  echo "$EPOCHREALTIME $host $((user + nice + system + irq + softirq)) $steal $node_ticks"
 }
 
 sleep_until() { sleep "$(awk -v time="$1" -v now="$(date +%s.%N)" 'BEGIN {print (time > now ? time - now : 0)}')"; }
@@ -120,8 +139,19 @@ sample)
     sleep_until $(($2 + ${3:?SECONDS is missing})) && print_counters 1
   } >"$output_directory/${1:?NAME is missing}.$host.usage"
   ;;
+monitor)
+  sleep_until "${2:?TIME is missing}"
+  while ((EPOCHSECONDS <= $2 + ${3:?SECONDS is missing})); do print_ticks && sleep 1; done >"$output_directory/${1:?NAME is missing}.$host.cpu"
+  ;;
+profile)
+  sleep_until "${2:?TIME is missing}"
+  for name in "${names[@]}"; do
+    fetch_path "$name" "/debug/pprof/profile?seconds=${3:?SECONDS is missing}" $(($3 + 10)) >"$output_directory/$1.$name.pprof" &
+  done
+  wait
+  ;;
 *)
-  echo "step \"$step\" is not start, bootstrap, stop, kill, erase, load, run, audit or sample" >&2
+  echo "step \"$step\" is not start, bootstrap, stop, kill, erase, load, run, audit, sample, monitor or profile" >&2
   exit 2
   ;;
 esac
