@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Prints one run of host.sh: its totals, worst seconds, changes of leader, and each host's CPU and steal time.
+
+Usage: summarize-run.py CLUSTER_DIRECTORY NAME OUTPUT_DIRECTORY...
+Each OUTPUT_DIRECTORY has the files of one or more hosts. CHECKOUTDB is the binary (default: checkoutdb).
+"""
+import json
+import os
+import re
+import subprocess
+import sys
+from datetime import datetime
+from pathlib import Path
+
+WORST_SECOND_COUNT = 10
+LOG_LINE = re.compile(r'time=(\S+) level=\w+ msg="(elected leader|transferring leadership|node started|the process was paused[^"]*|a quorum finds[^"]*)"(.*)')
+
+
+def print_timeline(result):
+    latency = result["latency"]
+    print(f"committed {result['committed_per_s']:.0f}/s, {result['errors']} errors, {result['retries']} retries; "
+          f"p50 {latency['p50_ms']:.0f}, p99 {latency['p99_ms']:.0f}, longest {latency['max_ms']:.0f} ms")
+    print("p99 by second:", *(f"{interval['latency']['p99_ms']:.0f}" for interval in result["timeline"]))
+    print("second committed/s    p50    p99 longest")
+    worst = sorted(result["timeline"], key=lambda interval: -interval["latency"]["p99_ms"])[:WORST_SECOND_COUNT]
+    for interval in sorted(worst, key=lambda interval: interval["start_s"]):
+        latency = interval["latency"]
+        print(f"{interval['start_s']:6.0f} {interval['committed_per_s']:11.0f} {latency['p50_ms']:6.0f} {latency['p99_ms']:6.0f} {latency['max_ms']:7.0f}")
+
+
+def read_events(log_paths, start_time):
+    """Returns (seconds since start_time, node, message, attributes), in order."""
+    return sorted((datetime.fromisoformat(match[1]).timestamp() - start_time, path.stem, match[2], match[3])
+                  for path in log_paths for match in map(LOG_LINE.match, path.read_text().splitlines()) if match)
+
+
+def print_hosts(cpu_paths, nodes_path, events):
+    leaders = {attributes.split()[0].removeprefix("group="): node for _, node, message, attributes in events if message == "elected leader"}
+    rows = [line.split() for line in nodes_path.read_text().splitlines()]
+    print("host: cores busy, stolen, used by nodes (mean/maximum); groups led at the end")
+    for path in cpu_paths:
+        samples = [line.split() for line in path.read_text().splitlines()]
+        if len(samples) < 2:
+            continue
+        columns = []
+        for column in (2, 3, 4):  # A tick is 10 ms. The ticks of a node start again with its process.
+            rates = [max(int(b[column]) - int(a[column]), 0) / 100 / (float(b[0]) - float(a[0])) for a, b in zip(samples, samples[1:])]
+            columns.append(f"{sum(rates) / len(rates):.2f}/{max(rates):.2f}")
+        names = [row[2] if row[1] != "load" else "load" for row in rows if row[0] == samples[0][1]]
+        print(f"{samples[0][1]:8} {names[0]:11}", *columns, *(group for group, node in leaders.items() if node in names))
+
+
+def main():
+    if len(sys.argv) < 4:
+        sys.exit(__doc__)
+    directory, name = Path(sys.argv[1]), sys.argv[2]
+
+    def list_files(pattern):
+        return [path for output_directory in sys.argv[3:] for path in sorted(Path(output_directory).glob(pattern))]
+
+    merge = [os.environ.get("CHECKOUTDB", "checkoutdb"), "bench-merge", "--config", directory / "config", "--skip-audit", "--json"]
+    # bench-merge exits with 1 after a run with errors, and still prints the result.
+    result = json.loads(subprocess.run([*merge, *list_files(f"{name}.*.json")], stdout=subprocess.PIPE).stdout)
+    print_timeline(result)
+    events = read_events(list_files("*.log"), datetime.fromisoformat(result["started_at"]).timestamp())
+    events = [event for event in events if event[0] <= result["timeline"][-1]["start_s"] + 1]
+    for seconds, node, message, attributes in events:
+        if seconds >= 0:
+            print(f"{seconds:8.2f} {node} {message}{attributes}")
+    print_hosts(list_files(f"{name}.*.cpu"), directory / "nodes", events)
+
+
+if __name__ == "__main__":
+    main()
