@@ -25,7 +25,9 @@ type Config struct {
 	// hasTopology adds the metadata group and spares; see topology.go.
 	hasTopology bool
 	// hasResizes needs hasTopology; see resize.go.
-	hasResizes     bool
+	hasResizes bool
+	// hasLoad gives each machine a changing utilization, so that leaders spread and move; see load.go.
+	hasLoad        bool
 	GatewayTimeout time.Duration
 	roundCount     int
 	// faults are those that the run draws from. A small subset reaches deeper states than a mix of all.

@@ -97,6 +97,9 @@ func (n *Node) StartProcess() {
 		Logger:    n.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },
 		RetainedLogBytes: n.RetainedLogBytes, CheckpointLogBytes: n.CheckpointLogBytes, CheckpointInterval: n.CheckpointInterval,
 	}
+	if n.hasLoad {
+		options.Sensors = newMachineLoad(n).getSensors()
+	}
 	if n.hasTopology {
 		options.Topology, options.VersionGate = p.newTopologyOptions(), &p.versionGate
 		p.versionGate.Activate(n.getStoredVersion())

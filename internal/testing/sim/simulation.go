@@ -67,7 +67,10 @@ type violation struct{ error }
 // Run simulates the topology, workload and faults of a seed. If trace is not nil, it receives one line for each step.
 func Run(seed uint64, trace io.Writer) Result {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := NewSimulation(random, DrawConfig(random), trace)
+	return NewSimulation(random, DrawConfig(random), trace).runRandomFaults()
+}
+
+func (s *Simulation) runRandomFaults() Result {
 	return s.RunProtected(func() {
 		w := newWorkload(s)
 		w.createRows()
