@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -351,6 +352,22 @@ func TestCallsToBusyLeaderGoThroughWorkingFollower(t *testing.T) {
 	}
 	follower.isStalled.Store(true)
 	waitForServingNode(t, c, leader)
+}
+
+func TestCallsToBusyLeaderSkipAvoidedFollowers(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	leader := cluster.nodes[0]
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL}})
+	for _, expected := range []int{1, 2, 0} {
+		routing := *cluster.routing.Load()
+		routing.IsBusy, routing.Groups = true, slices.Clone(routing.Groups)
+		for i, route := range routing.Groups {
+			routing.Groups[i].AvoidedAPIAddresses = slices.Delete(slices.Clone(route.APIAddresses), expected, expected+1)
+		}
+		cluster.routing.Store(&routing)
+		waitForServingNode(t, c, cluster.nodes[expected])
+	}
 }
 
 func TestTimeoutDoesNotMoveCallsFromLeaderThatSheds(t *testing.T) {

@@ -68,6 +68,8 @@ type replicaGroup struct {
 	affinity      httpclient.Affinity
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
+	// forwarders has the followers that the leader does not avoid.
+	forwarders atomic.Pointer[[]*node]
 	// followerOffset spreads clients, and the groups of one replica set, over the followers.
 	followerOffset int
 	// reporter is the member that sent the last hint.
@@ -205,6 +207,12 @@ func (g *replicaGroup) adoptRoute(now time.Duration, route *GroupRoute, members 
 	if isMember && (route.Term >= g.term || now-g.termAt > termLifetime) || !slices.Contains(members, g.leader.Load()) {
 		g.term, g.termAt = route.Term, now
 		g.leader.Store(leader)
+	}
+	if source == g.leader.Load() {
+		forwarders := slices.DeleteFunc(slices.Clone(members), func(n *node) bool {
+			return n == source || slices.Contains(route.AvoidedAPIAddresses, n.address)
+		})
+		g.forwarders.Store(&forwarders)
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -46,13 +45,12 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 // selectByLoad returns the leader or, while that is busy, a follower, which then does the work of HTTP and TLS.
 // A group keeps to one follower, so that its requests still share writes.
 func (g *replicaGroup) selectByLoad(leader *node) *node {
-	if !leader.isBusy.Load() {
+	forwarders := g.forwarders.Load()
+	if !leader.isBusy.Load() || forwarders == nil {
 		return leader
 	}
-	members := g.listMembers()
-	leaderIndex, followerCount := slices.Index(members, leader), len(members)-1
-	for i := range followerCount {
-		follower := members[(leaderIndex+1+(g.followerOffset+i)%followerCount)%len(members)]
+	for i := range *forwarders {
+		follower := (*forwarders)[(g.followerOffset+i)%len(*forwarders)]
 		if follower.isUsable(healthy) && (!follower.isSlowerThan(leader) || follower.hasTrial.Swap(false)) {
 			return follower
 		}

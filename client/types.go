@@ -225,6 +225,8 @@ type GroupRoute struct {
 	Leader           string   `json:"leader"`
 	LeaderAPIAddress string   `json:"leader_api_address"`
 	APIAddresses     []string `json:"api_addresses"`
+	// AvoidedAPIAddresses has the followers that a busy node finds too slow or loaded to forward its requests.
+	AvoidedAPIAddresses []string `json:"avoided_api_addresses,omitempty"`
 	// Term orders the hints of different nodes. It is 0 if the node only presumes the leader.
 	Term uint64 `json:"term"`
 }

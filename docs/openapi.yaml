@@ -1108,6 +1108,7 @@ components:
               leader_api_address: {type: string}
               term: {type: integer, description: "The leader's term, or 0 if the node only presumes the leader"}
               api_addresses: {type: array, items: {type: string}}
+              avoided_api_addresses: {type: array, items: {type: string}, description: "While this node is busy, the followers that are too slow or loaded to forward requests"}
     Status:
       type: object
       required: [node, role, zone, version, groups]

@@ -273,3 +273,5 @@ func (r reply) decodeBody(document any) {
 }
 
 func (*fakeBackend) IsBusy() bool { return false }
+
+func (*fakeBackend) GetAvoidedMembers(layout.GroupID) layout.MemberSet { return 0 }

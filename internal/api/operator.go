@@ -25,14 +25,15 @@ type routingDocument struct {
 }
 
 type routingGroup struct {
-	Group            string                      `json:"group"`
-	Kind             string                      `json:"kind"`
-	FirstSlot        layout.Slot                 `json:"first_slot"`
-	EndSlot          layout.Slot                 `json:"end_slot"`
-	Leader           string                      `json:"leader"`
-	LeaderAPIAddress string                      `json:"leader_api_address"`
-	Term             uint64                      `json:"term"`
-	APIAddresses     [layout.ReplicaCount]string `json:"api_addresses"`
+	Group               string                      `json:"group"`
+	Kind                string                      `json:"kind"`
+	FirstSlot           layout.Slot                 `json:"first_slot"`
+	EndSlot             layout.Slot                 `json:"end_slot"`
+	Leader              string                      `json:"leader"`
+	LeaderAPIAddress    string                      `json:"leader_api_address"`
+	Term                uint64                      `json:"term"`
+	APIAddresses        [layout.ReplicaCount]string `json:"api_addresses"`
+	AvoidedAPIAddresses []string                    `json:"avoided_api_addresses,omitempty"`
 }
 
 // checkBootstrapped reports whether this node has joined a group, or else reaches one.
@@ -69,6 +70,11 @@ func (e *exchange) handleRouting() {
 		}
 		for i, member := range group.Members {
 			entry.APIAddresses[i] = nodes[member].APIAddress
+		}
+		if document.IsBusy {
+			for _, member := range group.ListNodes(e.server.backend.GetAvoidedMembers(group.ID)) {
+				entry.AvoidedAPIAddresses = append(entry.AvoidedAPIAddresses, nodes[member].APIAddress)
+			}
 		}
 		document.Groups = append(document.Groups, entry)
 	}

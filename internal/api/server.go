@@ -43,6 +43,8 @@ type Backend interface {
 	GetStatus() control.Status
 	// IsBusy reports whether clients should reach the groups that this node leads through their followers.
 	IsBusy() bool
+	// GetAvoidedMembers returns the followers that have no room for that. Only a member of group knows any.
+	GetAvoidedMembers(group layout.GroupID) layout.MemberSet
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
 	// ProbeReadiness tests the path of a checkout. It blocks for up to a second.

@@ -20,30 +20,30 @@ const (
 // availableCoreCount follows the process's affinity and CPU quota. It precedes the node's own change of GOMAXPROCS.
 var availableCoreCount = runtime.GOMAXPROCS(0)
 
-// idleClock measures the mean idle time of the cores on which this process may run.
+// idleClock measures the mean idle and steal time of the cores on which this process may run.
 type idleClock struct {
 	// file stays open for the life of the process.
 	file   *os.File
 	buffer []byte
-	// idleTicks has the last reading of each core.
-	idleTicks map[int]int64
-	total     time.Duration
+	// idleTicks and stealTicks have the last reading of each core.
+	idleTicks, stealTicks map[int]int64
+	total, stealTotal     time.Duration
 }
 
-// openIdleClock returns the value of liveness.Sensors.ReadIdleTime, which is nil if the kernel reports no idle time.
-func openIdleClock() func() time.Duration {
+// openIdleClock returns the functions of liveness.Sensors, which are nil if the kernel reports no idle time.
+func openIdleClock() (readIdleTime, getStealTime func() time.Duration) {
 	content, err := os.ReadFile("/proc/stat")
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	c := &idleClock{buffer: make([]byte, maxCPULineSize*(1+bytes.Count(content, []byte("\ncpu")))), idleTicks: map[int]int64{}}
+	c := &idleClock{buffer: make([]byte, maxCPULineSize*(1+bytes.Count(content, []byte("\ncpu")))), idleTicks: map[int]int64{}, stealTicks: map[int]int64{}}
 	if c.addReading(content, getAffinity()); c.total == 0 {
-		return nil
+		return nil, nil
 	}
 	if c.file, err = os.Open("/proc/stat"); err != nil {
-		return nil
+		return nil, nil
 	}
-	return c.readTime
+	return c.readTime, func() time.Duration { return c.stealTotal }
 }
 
 func getAffinity() (cores unix.CPUSet) {
@@ -59,8 +59,8 @@ func (c *idleClock) readTime() time.Duration {
 
 // addReading takes the start of /proc/stat, and the current affinity, which an operator can change at any time.
 func (c *idleClock) addReading(content []byte, affinity unix.CPUSet) {
-	const idleField, ioWaitField = 4, 5
-	var increase, coreCount int64
+	const idleField, ioWaitField, stealField = 4, 5, 8
+	var increase, stealIncrease, coreCount int64
 	for line := range bytes.Lines(content) {
 		name, _, _ := bytes.Cut(line, []byte(" "))
 		number, isCore := bytes.CutPrefix(name, []byte("cpu"))
@@ -71,12 +71,15 @@ func (c *idleClock) addReading(content []byte, affinity unix.CPUSet) {
 		if err != nil || !affinity.IsSet(core) {
 			continue
 		}
-		if fields := bytes.Fields(line); len(fields) > ioWaitField {
+		if fields := bytes.Fields(line); len(fields) > stealField {
 			idle, _ := strconv.ParseInt(string(fields[idleField]), 10, 64)
 			ioWait, _ := strconv.ParseInt(string(fields[ioWaitField]), 10, 64)
 			increase, coreCount = increase+idle+ioWait-c.idleTicks[core], coreCount+1
-			c.idleTicks[core] = idle + ioWait
+			steal, _ := strconv.ParseInt(string(fields[stealField]), 10, 64)
+			stealIncrease += steal - c.stealTicks[core]
+			c.idleTicks[core], c.stealTicks[core] = idle+ioWait, steal
 		}
 	}
 	c.total += time.Duration(increase) * clockTick / time.Duration(max(coreCount, 1))
+	c.stealTotal += time.Duration(stealIncrease) * clockTick / time.Duration(max(coreCount, 1))
 }

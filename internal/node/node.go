@@ -184,12 +184,12 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 			ReadCPUTime:      readCPUTime,
 			ReadRunQueueTime: n.selectRunQueueClock(),
 			CoreCount:        availableCoreCount,
-			ReadIdleTime:     openIdleClock(),
 		},
 		Layout: n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval, Topology: n.newTopologyOptions(),
 	}
+	options.Sensors.ReadIdleTime, options.Sensors.GetStealTime = openIdleClock()
 	if err := n.checkStoredSettings(); err != nil {
 		return err
 	}

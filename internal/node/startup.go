@@ -163,3 +163,5 @@ func (*startup) CreateGroups(control.Bootstrap) error { return errStarting }
 func (*startup) WriteMetrics(*bytes.Buffer)           {}
 
 func (s *startup) IsBusy() bool { return false }
+
+func (s *startup) GetAvoidedMembers(layout.GroupID) layout.MemberSet { return 0 }

@@ -3,6 +3,8 @@ package node
 import (
 	"sync"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const (
@@ -36,4 +38,14 @@ func (m *utilizationMeter) observe(now time.Time, cpuTime time.Duration) (isBusy
 func (n *node) IsBusy() bool {
 	now := time.Now()
 	return n.config.CountColocated(n.self) == 1 && n.utilization.observe(now, readCPUTime()/time.Duration(n.coreCount)) && n.engine.HasIdleFollowers(now)
+}
+
+// GetAvoidedMembers implements api.Backend.
+func (n *node) GetAvoidedMembers(group layout.GroupID) layout.MemberSet {
+	for _, replica := range n.engine.Replicas {
+		if replica.Group.ID == group {
+			return replica.GetAvoidedMembers()
+		}
+	}
+	return 0
 }

@@ -67,3 +67,18 @@ func (g *raftGroup) getPlannedLeader() int {
 func (g *raftGroup) getPreference(member int) placement.Preference {
 	return g.set.planner.GetPreference(slices.Index(g.set.groups, g), g.getSetMember(member))
 }
+
+// findAvoidedMembers returns the followers through which clients should not send their requests.
+func (g *raftGroup) findAvoidedMembers() (members layout.MemberSet) {
+	for member := range g.Members {
+		if getRaftID(member) != g.leaderID && !g.set.planner.CanForward(g.getSetMember(member)) {
+			members |= 1 << member
+		}
+	}
+	return members
+}
+
+// GetAvoidedMembers returns the last result of findAvoidedMembers. Any goroutine may call it.
+func (r *Replica) GetAvoidedMembers() layout.MemberSet {
+	return layout.MemberSet(r.avoidedMembers.Load())
+}

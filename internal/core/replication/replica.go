@@ -111,6 +111,7 @@ type Replica struct {
 	// committedPoint and lastPosition are those of the Host's log, as of its last tick.
 	committedPoint  HistoryPoint
 	isHeardByLeader atomic.Bool
+	avoidedMembers  atomic.Uint32
 	lastPosition    raftlog.Position
 }
 

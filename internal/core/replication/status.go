@@ -42,6 +42,7 @@ func (g *raftGroup) publishStatus() {
 	}
 	r := g.replica
 	r.isHeardByLeader.Store(g.leaderID != raft.None && g.set.IsHeardBy(g.getSetMember(int(g.leaderID-1)), isolationTicks*TickInterval))
+	r.avoidedMembers.Store(uint32(g.findAvoidedMembers()))
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.UnresponsiveMembers = state, leader, waitingFor, unresponsiveMembers

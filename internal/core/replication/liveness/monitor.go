@@ -29,6 +29,8 @@ type Sensors struct {
 	CoreCount int
 	// ReadIdleTime returns the total time for which those cores had no work from any process, divided by their number.
 	ReadIdleTime func() time.Duration
+	// GetStealTime returns, as of the last ReadIdleTime, the same mean of the time for which they waited for the hypervisor.
+	GetStealTime func() time.Duration
 }
 
 // Monitor has the measurements of one process, which the Detectors of all its replica sets share.

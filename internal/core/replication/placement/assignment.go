@@ -51,20 +51,31 @@ func (m memberLoad) withGroup(group *groupLoad, sign int) memberLoad {
 	return m
 }
 
+// isSharing reports whether the member leads both an inventory and an order group.
+func (m memberLoad) isSharing() bool { return m.inventoryCount > 0 && m.inventoryCount < m.groupCount }
+
+func (m memberLoad) isVerySlow() bool { return m.slowness > minSlowness }
+
 // getLoad returns the member's expected utilization, relative to that of the fastest follower.
 func (m memberLoad) getLoad() float64 {
 	work := 1 + leaderCost*m.weight
-	if m.inventoryCount > 0 && m.inventoryCount < m.groupCount {
+	if m.isSharing() {
 		work += sharingCost
 	}
 	return work * float64(100+m.slowness) / 100
 }
 
 func (a *assignment) load(view *View, reports *[layout.ReplicaCount]Report) {
+	minStealPercent := maxSlowness
+	for member, m := range view.Members {
+		if m.Condition <= liveness.Demoted && reports[member].stealPercent > 0 {
+			minStealPercent = min(minStealPercent, reports[member].stealPercent)
+		}
+	}
 	for member, m := range view.Members {
 		r := &reports[member]
 		a.members[member] = memberLoad{
-			condition: m.Condition, rank: m.Rank, utilization: r.utilization, slowness: r.slowness,
+			condition: m.Condition, rank: m.Rank, utilization: r.utilization, slowness: r.getSlowness(minStealPercent),
 			canTakeGroups: m.Condition <= liveness.Demoted && !r.isExcluded,
 		}
 	}
@@ -126,11 +137,11 @@ func (a *assignment) getMaxUtilization() (percent int) {
 	return percent
 }
 
-// planPacked appends each group's target. A busy leader keeps its groups, because a better rank is not worth a
-// transfer at peak. Otherwise speed and rank decide.
+// planPacked appends each group's target. A loaded leader keeps its groups unless it is both busy and very slow, because
+// a successor starts with cold memory, and takes seconds to reach its capacity. Otherwise speed and rank decide.
 func (a *assignment) planPacked(targets []int) []int {
 	target := slices.IndexFunc(a.members[:], func(m memberLoad) bool {
-		return m.groupCount == len(a.groups) && m.utilization >= busyPercent && m.slowness == 0
+		return m.groupCount == len(a.groups) && m.utilization >= comparedPercent && (m.utilization < busyPercent || !m.isVerySlow())
 	})
 	for range a.groups {
 		targets = append(targets, target)
@@ -169,9 +180,15 @@ func (a *assignment) markReceivers(means *[layout.ReplicaCount]meanUtilization) 
 }
 
 // isWorthTransfer requires a measured imbalance for a move between two leaders. It would lengthen a failover's backlog,
-// and with a zone down, every commit waits for the busiest member.
+// and with a zone down, every commit waits for the busiest member. Every checkout waits for an inventory leader, so a
+// busy one needs no margin. A member's only group leaves it on the terms of planPacked.
 func isWorthTransfer(source, target *memberLoad) bool {
-	isImbalanced := source.utilization >= busyPercent+minHeadroomPercent && target.utilization <= source.utilization-minHeadroomPercent
+	isBusy := source.utilization >= busyPercent
+	if source.groupCount == 1 && !(isBusy && source.isVerySlow()) {
+		return false
+	}
+	isImbalanced := source.utilization >= busyPercent+minHeadroomPercent && target.utilization <= source.utilization-minHeadroomPercent ||
+		isBusy && source.isSharing() && target.utilization <= source.utilization
 	return target.isIdle || isImbalanced && (target.isSettled && source.isSettled || target.groupCount == 0)
 }
 

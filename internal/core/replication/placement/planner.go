@@ -52,6 +52,8 @@ const (
 	Planned Preference = iota
 	Neutral
 	Slow
+	// VerySlow is slower than any forwarding could make it look.
+	VerySlow
 	PreferenceCount
 )
 
@@ -88,6 +90,7 @@ func (p *Planner) Tick(elapsed time.Duration, view *View, committedBytes int) {
 	}
 	p.meter.tick(wallTime, isSetActive)
 	own.isActive, own.utilization = p.meter.isActive, p.meter.getPercent()
+	own.stealPercent = p.meter.getStealPercent()
 	own.isExcluded = p.now < p.replacedAt+p.exclusion
 	p.assignment.load(view, &p.reports)
 	if !p.isLimit() {
@@ -114,10 +117,19 @@ func (p *Planner) GetPreference(group, member int) Preference {
 	switch {
 	case group >= 0 && group < len(p.targets) && p.targets[group] == member:
 		return Planned
-	case p.reports[member].slowness > 0:
+	case p.assignment.members[member].isVerySlow():
+		return VerySlow
+	case p.assignment.members[member].slowness > 0:
 		return Slow
 	}
 	return Neutral
+}
+
+// CanForward reports whether member has room for the clients of a busy leader. One that leads or is very slow would
+// delay them more than the leader does.
+func (p *Planner) CanForward(member int) bool {
+	m := &p.assignment.members[member]
+	return m.condition <= liveness.Demoted && m.groupCount == 0 && !m.isVerySlow()
 }
 
 // ObserveReplacement reports that this node has lost a group in an election while it was running.

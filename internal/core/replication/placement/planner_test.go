@@ -17,7 +17,10 @@ type testSet struct {
 	// load is the utilization of a member of normal speed that leads all groups.
 	load float64
 	// slowdowns multiply a member's work.
-	slowdowns           [layout.ReplicaCount]float64
+	slowdowns [layout.ReplicaCount]float64
+	// stealRatios have a member's steal time per unit of its work.
+	stealRatios         [layout.ReplicaCount]float64
+	stealTimes          [layout.ReplicaCount]time.Duration
 	cpuTimes, idleTimes [layout.ReplicaCount]time.Duration
 	hasSharedCores      bool
 	transferCount       int
@@ -37,6 +40,7 @@ func newTestSet(kinds ...layout.Kind) *testSet {
 		s.view.Members[member].Rank, s.slowdowns[member] = member, 1
 		s.planners[member] = NewPlanner(liveness.Sensors{
 			CoreCount: 1, ReadCPUTime: func() time.Duration { return s.cpuTimes[member] },
+			GetStealTime: func() time.Duration { return s.stealTimes[member] },
 			ReadIdleTime: func() time.Duration { s.idleReadCount++; return s.idleTimes[member] },
 		}, member)
 	}
@@ -64,6 +68,8 @@ func (s *testSet) useCores() {
 	}
 	for member, share := range shares {
 		s.cpuTimes[member] += time.Duration(min(share, 1) * float64(liveness.TickInterval))
+		s.stealTimes[member] += time.Duration(share * s.stealRatios[member] * float64(liveness.TickInterval))
+		share *= 1 + s.stealRatios[member]
 		if s.hasSharedCores {
 			share = 1
 		}
@@ -215,5 +221,66 @@ func TestPausedLeaderDoesNotEndSpreading(t *testing.T) {
 	s.idleTimes[0] += 2 * packDelay
 	if s.planners[0].Tick(2*packDelay, &s.view, 0); !s.planners[0].IsSpread() {
 		t.Error("the groups return to one leader after a pause of a member")
+	}
+}
+
+func TestBriefPeakStartsNoTrial(t *testing.T) {
+	s := newTestSet(layout.Order)
+	for _, s.load = range []float64{0.45, 0.45, 0.75, 0.45} {
+		s.runFor(time.Second)
+	}
+	s.runFor(time.Minute)
+	s.expectLeaders(t, 0, 0)
+}
+
+func TestLoadedSuccessorKeepsItsGroupUntilLoadFalls(t *testing.T) {
+	s := newTestSet(layout.Order)
+	s.load, s.view.Members[0].Condition = 0.5, liveness.Ineligible
+	s.runFor(time.Second)
+	s.view.Members[0].Condition = liveness.Healthy
+	s.runFor(time.Minute)
+	s.expectLeaders(t, 1, 1)
+	s.load = 0.2
+	s.runFor(5 * time.Second)
+	s.expectLeaders(t, 2, 0)
+}
+
+func TestStealTimeCountsOnlyBeyondThatOfOtherMembers(t *testing.T) {
+	for name, test := range map[string]struct {
+		stealRatios           [layout.ReplicaCount]float64
+		transferCount, leader int
+		canForward            []bool
+	}{
+		"two members": {[...]float64{0.8, 1.4, 0.1, 0.1, 0.1}, 1, 2, []bool{false, false, false, true, true}},
+		"all members": {[...]float64{0.5, 0.4, 0.5, 0.4, 0.5}, 0, 0, []bool{false, true, true, true, true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSet(layout.Order)
+			s.load, s.stealRatios = 0.38, test.stealRatios
+			s.runFor(time.Minute)
+			s.expectLeaders(t, test.transferCount, test.leader)
+			for member, expected := range test.canForward {
+				if actual := s.planners[test.leader].CanForward(member); actual != expected {
+					t.Errorf("CanForward(%d) is %t, expected %t", member, actual, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestBusyInventoryLeaderIsAloneAfterAnyTwoFailures(t *testing.T) {
+	for first := range layout.ReplicaCount {
+		for second := range first + 1 {
+			s := newOrderSet()
+			s.load = 1.2
+			s.runFor(time.Second)
+			for _, failed := range []int{first, second} {
+				s.view.Members[failed].Condition = liveness.Ineligible
+				s.runFor(settlingTime)
+			}
+			if leaders := s.listLeaders(); slices.Index(leaders, leaders[4]) != 4 {
+				t.Errorf("without members %d and %d the leaders are %v, expected the last one alone", first, second, leaders)
+			}
+		}
 	}
 }

@@ -12,6 +12,8 @@ type Report struct {
 	utilization int
 	// slowness is the percentage by which the same work keeps its machine busier than the fastest member's, or 0.
 	slowness int
+	// stealPercent is its cores' steal time as a percentage of their work, or 0 while it is not measured.
+	stealPercent int
 	// isOnTrial means that slowness is only presumed.
 	isOnTrial  bool
 	isExcluded bool
@@ -20,10 +22,18 @@ type Report struct {
 	spreadEpoch, packByteRate uint64
 }
 
+// getSlowness also counts steal time beyond minStealPercent, which needs no peer with equal work.
+func (r *Report) getSlowness(minStealPercent int) int {
+	if stealSlowness := 100*(100+r.stealPercent)/(100+minStealPercent) - 100; stealSlowness > minSlowness {
+		return max(r.slowness, stealSlowness)
+	}
+	return r.slowness
+}
+
 // AppendReport appends the encoding of this node's Report.
 func (p *Planner) AppendReport(buffer []byte) []byte {
 	r := &p.reports[p.self]
-	for _, field := range [...]uint64{uint64(r.utilization), uint64(r.slowness), r.spreadEpoch, r.packByteRate} {
+	for _, field := range [...]uint64{uint64(r.utilization), uint64(r.slowness), uint64(r.stealPercent), r.spreadEpoch, r.packByteRate} {
 		buffer = codec.AppendUint(buffer, field)
 	}
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, r.isActive), r.isOnTrial), r.isExcluded)
@@ -32,7 +42,8 @@ func (p *Planner) AppendReport(buffer []byte) []byte {
 // ReadReport reads a value written by Planner.AppendReport.
 func ReadReport(r *codec.Reader) Report {
 	return Report{
-		utilization: int(min(r.ReadUint(), 100)), slowness: int(min(r.ReadUint(), maxSlowness)), spreadEpoch: r.ReadUint(), packByteRate: r.ReadUint(),
+		utilization: int(min(r.ReadUint(), 100)), slowness: int(min(r.ReadUint(), maxSlowness)), stealPercent: int(min(r.ReadUint(), maxSlowness)),
+		spreadEpoch: r.ReadUint(), packByteRate: r.ReadUint(),
 		isActive: r.ReadBool(), isOnTrial: r.ReadBool(), isExcluded: r.ReadBool(),
 	}
 }

@@ -92,7 +92,9 @@ func (p *Planner) compareWithPeers() (slowness int, isCompared bool) {
 func (p *Planner) needsTrial() bool {
 	s, own := &p.speed, &p.assignment.members[p.self]
 	isSettled := s.means[p.self].duration >= minComparisonTime+minLimitDuration && (p.IsSpread() || len(p.assignment.groups) == 1)
-	isSuspect := own.utilization >= saturatedPercent || s.comparedAt == 0 && !p.IsSpread()
+	// A collection or a step in load makes any leader busy for a second.
+	isLastinglyBusy := s.means[p.self].duration >= settlingTime && s.means[p.self].percent >= busyPercent
+	isSuspect := own.utilization >= saturatedPercent || isLastinglyBusy && s.comparedAt == 0 && !p.IsSpread()
 	return isSettled && isSuspect && p.isLastingLimit() && (s.trialAt == 0 || p.now-s.trialAt >= memoryDuration) &&
 		float64(own.utilization) >= trialRatio*float64(p.assignment.getMedianUtilization(p.self))
 }
