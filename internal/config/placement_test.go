@@ -137,6 +137,20 @@ func TestInventoryGroupsHaveOwnSetsFromFourOrderSets(t *testing.T) {
 	}
 }
 
+func TestSeveralOrderGroupsPerSetLeaveInventorySetAlone(t *testing.T) {
+	nodes := buildTestTopology(30, 10, 1).Nodes
+	for orderCount, expected := range map[int]int{5: 1, 6: 2, 10: 1, 12: 3, 15: 1, 30: 6} {
+		groups, err := placeGroups(nodes, GroupCounts{OrderGroups: orderCount})
+		if err != nil {
+			t.Fatal(err)
+		}
+		placement := layout.New(groups, 0)
+		if count := len(placement.ListHostedGroups(placement.ListGroups(layout.Inventory)[0].Members[0])); count != expected {
+			t.Errorf("with %d order groups, the inventory set hosts %d groups, expected %d", orderCount, count, expected)
+		}
+	}
+}
+
 func TestLargeClusterDedicatesSetsToInventoryAndSpreadsLeadersOverHosts(t *testing.T) {
 	nodes := buildTestTopology(520, 480, 5).Nodes
 	groups, err := placeGroups(nodes, GroupCounts{})

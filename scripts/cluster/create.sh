@@ -33,3 +33,4 @@ cp "$hosts_file" "$directory/hosts"
     }' "$hosts_file"
 } >"$directory/topology.toml"
 "${CHECKOUTDB:-checkoutdb}" init --topology "$directory/topology.toml" --out "$directory/config"
+rm -f "$directory/config/bootstrap.permit" # host.sh bootstraps from a copy, which no permit authorizes.

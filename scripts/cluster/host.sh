@@ -116,11 +116,19 @@ print_ticks() {
   echo "$EPOCHREALTIME $host $((user + nice + system + irq + softirq)) $steal $node_ticks"
 }
 
+# The directory is a copy, so bootstrap first refuses, and prints the code that confirms the present disks.
+bootstrap_cluster() {
+  local output code
+  output=$("$binary" bootstrap --config "$config" 2>&1) && echo "$output" && return
+  code=$(grep -m 1 -oP -- '--confirm-disks\s+\K[0-9a-f]+' <<<"$output") || { echo "$output" >&2 && return 1; }
+  "$binary" bootstrap --config "$config" --confirm-disks "$code"
+}
+
 sleep_until() { sleep "$(awk -v time="$1" -v now="$(date +%s.%N)" 'BEGIN {print (time > now ? time - now : 0)}')"; }
 
 case $step in
 start) start_nodes ;;
-bootstrap) [[ $host != "$(awk '{print $1; exit}' "$directory/nodes")" ]] || "$binary" bootstrap --config "$config" ;;
+bootstrap) [[ $host != "$(awk '{print $1; exit}' "$directory/nodes")" ]] || bootstrap_cluster ;;
 stop) signal_nodes TERM "$@" ;;
 kill) signal_nodes KILL "$@" ;;
 erase)
