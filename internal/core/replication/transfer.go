@@ -55,7 +55,12 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	t := &g.transfer
 	previousCommit := t.previousCommit
 	// A member that failed to take over may have a fault that its score does not show, so another one is tried next.
-	successorID := g.selectSuccessor(func(member int) bool { return getRaftID(member) != t.transfereeID && g.isBetterLeader(member) })
+	// Behind a slow leader's link, the best member may never catch up.
+	isSlow := g.getPreference(g.self) == placement.VerySlow
+	successorID := g.selectSuccessor(func(member int) bool {
+		id := getRaftID(member)
+		return id != t.transfereeID && g.isBetterLeader(member) && (!isSlow || g.getMatchIndex(id) >= previousCommit)
+	})
 	if successorID == raft.None {
 		successorID = g.selectSuccessor(g.isBetterLeader)
 	}
@@ -68,6 +73,9 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	minAge := successorTicks << min(t.attemptCount, maxBackoffShift)
 	if g.set.planner.IsSpread() && t.attemptCount == 0 {
 		minAge = plannedSuccessorTicks
+		if isSlow { // Its rounds lengthen the ticks, and its slowness took seconds to establish.
+			minAge = 1
+		}
 	}
 	switch {
 	case status.LeadTransferee != raft.None:

@@ -187,7 +187,8 @@ func isWorthTransfer(source, target *memberLoad) bool {
 	if source.groupCount == 1 && !(isBusy && source.isVerySlow()) {
 		return false
 	}
-	isImbalanced := source.utilization >= busyPercent+minHeadroomPercent && target.utilization <= source.utilization-minHeadroomPercent ||
+	hasMargin := target.utilization <= source.utilization-minHeadroomPercent
+	isImbalanced := hasMargin && (source.utilization >= busyPercent+minHeadroomPercent || isBusy && source.isVerySlow()) ||
 		isBusy && source.isSharing() && target.utilization <= source.utilization
 	return target.isIdle || isImbalanced && (target.isSettled && source.isSettled || target.groupCount == 0)
 }
