@@ -59,4 +59,19 @@ Wrong guesses, each found in a real run:
 - **That one second of utilization compares two leaders.** The one with the failover's backlog looked slow, and its group moved twice. Leaders are compared after 4 s, and only above 40%.
 - **That ticks measure time.** A paused member's first tick covered 15 s, so it ended the spreading, or started it, for the whole set.
 
-Not measured: unequal real machines. The simulator has a sole leader that is three times slower, and the unit tests a model.
+## On unequal machines
+
+[Forty machines](../../experiments/performance/forty-machines.md) showed that a transfer at peak can cost more than the leader that it removes, and that what differs most between machines is steal time.
+
+| Change | Why |
+|---|---|
+| Steal time per unit of work, relative to the set's least, counts as slowness from 30% on | It needs no peer with equal work and no trial, and forwarding does not change it. A follower's comparison is capped at 30% for that reason, so a machine with 140% tied with the healthy ones that forwarded. |
+| A leader over 40% keeps its groups, unless it is over 60% and more than 30% slower | The bound was 60%, and the usual leader ran at 55 to 60%. It also kept the mark from its time as a forwarding follower, and so handed over in the middle of a failover. |
+| The first trial needs a mean of 60% over 4 s | A ramp or a collection passed 60% for a second on the fastest machines. |
+| A busy leader's routes name the followers to avoid: those that lead, lag or are very slow | A client cannot tell a slow follower from a slow group without sending through all four. |
+| An order group leaves an inventory leader from 60% on, for any member that is not busier | At 80%, every failure of the inventory leader left it sharing. This reverses half of the first wrong guess above, whose evidence was one run. The delay of 2 s stays. |
+| A very slow leader takes any better member that has caught up | In the simulator it waited 5 s for the planned one, which its own slow link kept 60 entries behind. |
+
+Wrong guess about that last case: that the trial started too late. It had started, and two other thresholds for it changed nothing.
+
+Not built: touching a reserve of heap on followers, so that a new leader finds warm pages. It would cost every node about 150 MiB, for a cost that is high only under some hypervisors.
