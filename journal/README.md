@@ -166,6 +166,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
 - [CPU per checkout](experiments/performance/cpu-cost.md)
 - [Fan-in at leaders](experiments/performance/fan-in.md)
+- [Forty machines of 2 cores](experiments/performance/forty-machines.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
 - [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)

@@ -184,7 +184,7 @@ func (a *assignment) markReceivers(means *[layout.ReplicaCount]meanUtilization) 
 // busy one needs no margin. A member's only group leaves it on the terms of planPacked.
 func isWorthTransfer(source, target *memberLoad) bool {
 	isBusy := source.utilization >= busyPercent
-	if source.groupCount == 1 && !(isBusy && source.isVerySlow()) {
+	if source.groupCount == 1 && (!isBusy || !source.isVerySlow()) {
 		return false
 	}
 	hasMargin := target.utilization <= source.utilization-minHeadroomPercent
