@@ -2,7 +2,9 @@
 package freelist
 
 import (
+	"cmp"
 	"slices"
+	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
@@ -14,21 +16,30 @@ const (
 	trimInterval = 16 << 10
 	// prefetchDistance is the number of values that are taken during one cache miss.
 	prefetchDistance = 2
+	// minSortedCount values are worth a sort.
+	minSortedCount = 16
 )
 
 // List keeps only the values that recent load has needed, because the garbage collector scans the others in every cycle.
-// Its zero value is empty.
+// It prefers low addresses, so that values which are taken together share pages (see package objectpool). Its zero value is empty.
 type List[T any] struct {
 	values []*T
 	// values[:unusedCount] have not been taken in the last takeCount calls.
 	unusedCount, takeCount int
+	// values[:sortedCount] is in descending order of address.
+	sortedCount int
+	// merged is scratch space.
+	merged []*T
 }
 
 // Take returns a new or a used value. It prefetches a later one, which has usually left the CPU cache.
 func (l *List[T]) Take() *T {
 	if l.takeCount++; l.takeCount == trimInterval {
-		l.values = slices.Delete(l.values, 0, l.unusedCount/2)
+		l.values, l.sortedCount = slices.Delete(l.values, 0, l.unusedCount/2), max(l.sortedCount-l.unusedCount/2, 0)
 		l.unusedCount, l.takeCount = len(l.values), 0
+	}
+	if len(l.values)-l.sortedCount >= minSortedCount {
+		l.sortValues()
 	}
 	last := len(l.values) - 1
 	if last < 0 {
@@ -37,8 +48,25 @@ func (l *List[T]) Take() *T {
 	value := l.values[last]
 	cpucache.PrefetchValue(l.values[max(last-prefetchDistance, 0)])
 	l.values[last] = nil
-	l.values, l.unusedCount = l.values[:last], min(l.unusedCount, last)
+	l.values, l.unusedCount, l.sortedCount = l.values[:last], min(l.unusedCount, last), min(l.sortedCount, last)
 	return value
+}
+
+func getAddress[T any](value *T) uintptr { return uintptr(unsafe.Pointer(value)) }
+
+// sortValues merges the values that were put since its last call into the others.
+func (l *List[T]) sortValues() {
+	l.merged = append(l.merged[:0], l.values[l.sortedCount:]...)
+	slices.SortFunc(l.merged, func(a, b *T) int { return cmp.Compare(getAddress(b), getAddress(a)) })
+	for i, j := l.sortedCount, len(l.merged); j > 0; {
+		if i > 0 && getAddress(l.values[i-1]) < getAddress(l.merged[j-1]) {
+			l.values[i+j-1], i = l.values[i-1], i-1
+		} else {
+			l.values[i+j-1], j = l.merged[j-1], j-1
+		}
+	}
+	clear(l.merged)
+	l.sortedCount = len(l.values)
 }
 
 // Put ends the use of value.
