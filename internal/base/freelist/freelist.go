@@ -2,7 +2,6 @@
 package freelist
 
 import (
-	"cmp"
 	"slices"
 	"unsafe"
 
@@ -28,8 +27,9 @@ type List[T any] struct {
 	unusedCount, takeCount int
 	// values[:sortedCount] is in descending order of address.
 	sortedCount int
-	// merged is scratch space.
-	merged []*T
+	// Scratch space.
+	unsorted []*T
+	keys     []uint64
 }
 
 // Take returns a new or a used value. It prefetches a later one, which has usually left the CPU cache.
@@ -52,20 +52,24 @@ func (l *List[T]) Take() *T {
 	return value
 }
 
-func getAddress[T any](value *T) uintptr { return uintptr(unsafe.Pointer(value)) }
+func getAddress[T any](value *T) uint64 { return uint64(uintptr(unsafe.Pointer(value))) }
 
 // sortValues merges the values that were put since its last call into the others.
 func (l *List[T]) sortValues() {
-	l.merged = append(l.merged[:0], l.values[l.sortedCount:]...)
-	slices.SortFunc(l.merged, func(a, b *T) int { return cmp.Compare(getAddress(b), getAddress(a)) })
-	for i, j := l.sortedCount, len(l.merged); j > 0; {
-		if i > 0 && getAddress(l.values[i-1]) < getAddress(l.merged[j-1]) {
-			l.values[i+j-1], i = l.values[i-1], i-1
-		} else {
-			l.values[i+j-1], j = l.merged[j-1], j-1
-		}
+	l.unsorted, l.keys = append(l.unsorted[:0], l.values[l.sortedCount:]...), l.keys[:0]
+	for index, value := range l.unsorted {
+		l.keys = append(l.keys, getAddress(value)*maxFreeCount+uint64(index)) // An address has at most 48 bits.
 	}
-	clear(l.merged)
+	slices.Sort(l.keys)
+	sourceEnd, targetEnd := l.sortedCount, len(l.values)
+	for _, key := range l.keys {
+		for ; sourceEnd > 0 && getAddress(l.values[sourceEnd-1]) < key/maxFreeCount; sourceEnd, targetEnd = sourceEnd-1, targetEnd-1 {
+			l.values[targetEnd-1] = l.values[sourceEnd-1]
+		}
+		targetEnd--
+		l.values[targetEnd] = l.unsorted[key%maxFreeCount]
+	}
+	clear(l.unsorted)
 	l.sortedCount = len(l.values)
 }
 

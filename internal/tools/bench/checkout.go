@@ -4,17 +4,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
-// checkout is a request in flight. It is pooled with its buffers and its bound OnReply.
+// checkout is a request in flight. A ring reuses it with its buffers and its bound OnReply.
 type checkout struct {
 	client.Submission
 	cart
 	generator              *generator
+	isInFlight             *atomic.Bool
 	scheduledAt, sendDelay time.Duration
 	// pair is shared with the concurrent duplicate, if there is one.
 	pair *duplicatePair
@@ -54,15 +55,9 @@ func (p *duplicatePair) compare(reply *client.Reply) (isFirstAnswer, isUnknown b
 	return false, false, nil
 }
 
-// takeCheckout returns an unused checkout, which is on its way into the CPU cache.
-func (g *generator) takeCheckout() *checkout {
-	c, isReused := g.checkoutPool.Get().(*checkout)
-	if !isReused {
-		c = &checkout{generator: g}
-		c.OnReply, c.Request.Lines, c.skuIndexes, c.names = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0], c.inlineNames[:0]
-	}
-	cpucache.PrefetchForWrite(c)
-	return c
+func (g *generator) initializeCheckout(c *checkout, isInFlight *atomic.Bool) {
+	c.generator, c.isInFlight = g, isInFlight
+	c.OnReply, c.Request.Lines, c.skuIndexes, c.names = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0], c.inlineNames[:0]
 }
 
 func (c *checkout) prepare(index int64, scheduledAt, now time.Duration) {
@@ -75,8 +70,9 @@ func (c *checkout) prepare(index int64, scheduledAt, now time.Duration) {
 	g.generateCheckout(index, &c.cart, &c.Request)
 }
 
-// sendCheckout leaves it to the caller to count original as started.
-func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, now time.Duration) {
+// sendCheckout leaves it to the caller to count the original as started.
+func (s *scheduler) sendCheckout(index int64, scheduledAt, now time.Duration) {
+	g, original := s.generator, s.checkouts.takeRequest()
 	original.prepare(index, scheduledAt, now)
 	if g.options.Holds > 0 && rand.Float64() < g.options.Holds {
 		original.sendHold()
@@ -87,7 +83,7 @@ func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, n
 		return
 	}
 	g.startedCount.Add(1)
-	duplicate := g.takeCheckout()
+	duplicate := s.checkouts.takeRequest()
 	duplicate.prepare(index, scheduledAt, now)
 	duplicate.pair = new(duplicatePair)
 	original.pair = duplicate.pair
@@ -95,10 +91,11 @@ func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, n
 	g.checkoutClient.Submit(&duplicate.Submission)
 }
 
-func (g *generator) sendReplay(scheduledAt, now time.Duration) {
+func (s *scheduler) sendReplay(scheduledAt, now time.Duration) {
+	g := s.generator
 	if earlier := g.answers.drawSample(); earlier != nil {
 		g.startedCount.Add(1)
-		c := g.takeCheckout()
+		c := s.checkouts.takeRequest()
 		c.prepare(earlier.index, scheduledAt, now)
 		c.isReplay, c.replayedHash = true, earlier.hash
 		g.checkoutClient.Submit(&c.Submission)
@@ -144,7 +141,7 @@ func (c *checkout) handleReply(reply client.Reply) {
 		observed := reply // Taking the address of reply would move it to the heap for every checkout.
 		onReply(&c.Request, &observed, g.startedAt.Add(c.scheduledAt), now-c.scheduledAt)
 	}
-	g.checkoutPool.Put(c)
+	c.isInFlight.Store(false)
 	g.finishedCount.Add(1)
 }
 

@@ -27,7 +27,6 @@ type generator struct {
 	// Over HTTP/1.1, reads and refunds have their own client, so that they cannot take the checkouts' connections.
 	checkoutClient, taskClient *client.Client
 	startedAt                  time.Time
-	checkoutPool, readPool     sync.Pool
 	blockingTasks              chan func()
 	sharedRecorders            []*recorder
 	// recorderPool lends each processor the shared recorder that it used last, which is in its cache.

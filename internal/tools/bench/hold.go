@@ -42,7 +42,7 @@ func (c *checkout) continueHold(reply *client.Reply) (isHandled bool) {
 	}
 	r.mutex.Unlock()
 	if isLastRequest {
-		g.checkoutPool.Put(c)
+		c.isInFlight.Store(false)
 		g.finishedCount.Add(1)
 	} else {
 		c.Request.HoldID = string(holdID)

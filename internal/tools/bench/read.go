@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -14,10 +15,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
-// read is a point read in flight. It is pooled with its buffers and its bound OnReply.
+// read is a point read in flight. A ring reuses it with its buffers and its bound OnReply.
 type read struct {
 	client.Read
 	generator   *generator
+	isInFlight  *atomic.Bool
 	scheduledAt time.Duration
 	// order is the acknowledged order whose effect is read, or nil.
 	order      *sample
@@ -25,15 +27,8 @@ type read struct {
 	inlineName [32]byte
 }
 
-// takeRead returns an unused read, which is on its way into the CPU cache.
-func (g *generator) takeRead() *read {
-	r, isReused := g.readPool.Get().(*read)
-	if !isReused {
-		r = &read{generator: g}
-		r.OnReply = r.handleReply
-	}
-	cpucache.PrefetchForWrite(r)
-	return r
+func (g *generator) initializeRead(r *read, isInFlight *atomic.Bool) {
+	r.generator, r.isInFlight, r.OnReply = g, isInFlight, r.handleReply
 }
 
 // setName takes a name that may be in r.inlineName.
@@ -73,7 +68,7 @@ func (g *generator) sendRead(r *read, scheduledAt time.Duration) {
 	case kind == "outcome":
 		r.Kind, r.Name, r.Key = client.ReadOutcome, s.customerID, s.key
 	default:
-		g.readPool.Put(r)
+		r.isInFlight.Store(false)
 		g.runBlockingTask(func() { g.finishTask(scheduledAt, false, g.readList(kind, s)) })
 		return
 	}
@@ -92,7 +87,7 @@ func (g *generator) drawOrder() *sample {
 func (r *read) handleReply(reply client.Reply) {
 	cpucache.PrefetchValue(r.order)
 	g, scheduledAt, err := r.generator, r.scheduledAt, r.checkReply(&reply)
-	g.readPool.Put(r)
+	r.isInFlight.Store(false)
 	g.finishTask(scheduledAt, false, err)
 }
 

@@ -30,7 +30,8 @@ func (g *generator) sendLoad(ctx context.Context) {
 	schedulerCount := min(int(math.Ceil(requestRate/schedulerRate)), runtime.GOMAXPROCS(0))
 	var schedulers sync.WaitGroup
 	for range schedulerCount {
-		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(schedulerCount, maxSleepFactor)), nextCheckout: g.takeCheckout(), nextRead: g.takeRead()}
+		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(schedulerCount, maxSleepFactor))}
+		s.checkouts.initialize, s.reads.initialize = g.initializeCheckout, g.initializeRead
 		schedulers.Go(func() { s.run(ctx) })
 	}
 	schedulers.Wait()
@@ -44,10 +45,9 @@ func (g *generator) sendLoad(ctx context.Context) {
 // scheduler sends the checkouts that are due. All schedulers claim them from one schedule, so the others replace one that has no CPU.
 type scheduler struct {
 	*generator
-	minSleep time.Duration
-	// nextCheckout and nextRead are taken one send ahead, which hides their cache misses.
-	nextCheckout         *checkout
-	nextRead             *read
+	minSleep             time.Duration
+	checkouts            ring[checkout]
+	reads                ring[read]
 	dueReads, dueReplays float64
 }
 
@@ -88,16 +88,13 @@ func (s *scheduler) sendRange(firstIndex, endIndex int64) {
 			s.finishedCount.Add(1)
 			continue
 		}
-		c := s.nextCheckout
-		s.nextCheckout = s.takeCheckout()
-		s.sendCheckout(c, index, scheduledAt, now)
+		s.sendCheckout(index, scheduledAt, now)
 		for s.dueReplays += o.Replays; s.dueReplays >= 1; s.dueReplays-- {
 			s.sendReplay(scheduledAt, now)
 		}
 		for s.dueReads += o.Reads; s.dueReads >= 1; s.dueReads-- {
-			if r := s.nextRead; s.admitTask(scheduledAt) {
-				s.nextRead = s.takeRead()
-				s.sendRead(r, scheduledAt)
+			if s.admitTask(scheduledAt) {
+				s.sendRead(s.reads.takeRequest(), scheduledAt)
 			}
 		}
 	}
