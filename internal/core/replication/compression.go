@@ -18,8 +18,14 @@ const minCompressedBytes = 4 << 10
 // with this overlong encoding of a length.
 var compressedPrefix = []byte{0x80, 0, 2}
 
-// entryEncoder has the scratch space of encodeEntry.
-type entryEncoder struct{ buffer []byte }
+// entryEncoder compresses a leader's entries, and spares that leader their decompression.
+type entryEncoder struct {
+	buffer []byte
+	// unapplied has the compressed entries, oldest first.
+	unapplied []compressedEntry
+}
+
+type compressedEntry struct{ data, commands []byte }
 
 // encodeEntry returns new memory.
 func (e *entryEncoder) encodeEntry(commands []byte) []byte {
@@ -27,7 +33,17 @@ func (e *entryEncoder) encodeEntry(commands []byte) []byte {
 		return bytes.Clone(commands)
 	}
 	e.buffer = slices.Grow(e.buffer[:0], s2.MaxEncodedLen(len(commands)))
-	return slices.Concat(compressedPrefix, s2.Encode(e.buffer[:cap(e.buffer)], commands))
+	data := slices.Concat(compressedPrefix, s2.Encode(e.buffer[:cap(e.buffer)], commands))
+	e.unapplied = append(e.unapplied, compressedEntry{data, bytes.Clone(commands)})
+	return data
+}
+
+// takeCommands returns nil unless data is that of the oldest compressed entry.
+func (e *entryEncoder) takeCommands(data []byte) (commands []byte) {
+	if len(e.unapplied) > 0 && bytes.Equal(e.unapplied[0].data, data) {
+		commands, e.unapplied[0], e.unapplied = e.unapplied[0].commands, compressedEntry{}, e.unapplied[1:]
+	}
+	return commands
 }
 
 // decodeEntry returns entry with its commands as Data. A second call changes nothing.
@@ -35,6 +51,12 @@ func (r *Replica) decodeEntry(entry raftlog.Entry) raftlog.Entry {
 	block, isCompressed := bytes.CutPrefix(entry.Data, compressedPrefix)
 	if !isCompressed {
 		return entry
+	}
+	if r.proposer != nil {
+		if commands := r.proposer.encoder.takeCommands(entry.Data); commands != nil {
+			entry.Data = commands
+			return entry
+		}
 	}
 	commands, err := s2.Decode(nil, block)
 	if err != nil {

@@ -153,3 +153,17 @@ func TestLargeProposalIsCompressedAndDecodesToItsCommands(t *testing.T) {
 		t.Fatalf("a command of %d bytes became an entry of %d, which decodes to %d", len(command), len(data), len(actual))
 	}
 }
+
+func TestLeaderKeepsOnlyItsOwnCommandsUntilTheyAreApplied(t *testing.T) {
+	var leader, predecessor entryEncoder
+	first, second := bytes.Repeat([]byte("a"), minCompressedBytes), bytes.Repeat([]byte("b"), minCompressedBytes)
+	buffer := bytes.Clone(first)
+	data := leader.encodeEntry(buffer)
+	clear(buffer)
+	if commands := leader.takeCommands(predecessor.encodeEntry(second)); commands != nil {
+		t.Fatalf("another leader's entry got the commands %.10q", commands)
+	}
+	if commands := leader.takeCommands(bytes.Clone(data)); !bytes.Equal(commands, first) || len(leader.unapplied) != 0 {
+		t.Fatalf("the entry got the commands %.10q and %d entries remain, expected %.10q and 0", commands, len(leader.unapplied), first)
+	}
+}

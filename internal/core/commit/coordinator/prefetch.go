@@ -23,7 +23,7 @@ func (l *leader) prefetchKey(encoded []byte) {
 }
 
 // A pass over attempts loads one level of pointers every prefetchDistance attempts ahead.
-const prefetchDistance, prefetchLevelCount = 4, 3
+const prefetchDistance, prefetchLevelCount = 8, 3
 
 // findAhead returns nil beyond the ends of queue.
 func findAhead(queue []*twophase.Attempt, index, level int) *twophase.Attempt {

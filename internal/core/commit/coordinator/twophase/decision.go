@@ -45,7 +45,7 @@ func (m *Manager) AppendProposal(buffer []byte, a *Attempt) []byte {
 	if a.phase != Concluded || a.Code == schema.OK && a.isDelivered {
 		panic(fmt.Sprintf("attempt %v is proposed with %v in phase %d, with isDelivered %t", m.GetID(a), a.Code, a.phase, a.isDelivered))
 	}
-	a.phase, m.proposed = Proposed, append(m.proposed, a)
+	a.phase, m.proposed = Proposed, enqueue(m.proposed, a)
 	switch a.Code {
 	case AbortCode:
 		return codec.AppendUint(append(buffer, command.Abort), a.Sequence)

@@ -11,6 +11,7 @@ package twophase
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
@@ -145,9 +146,18 @@ func (m *Manager) ListVoting() iter.Seq[*Attempt] {
 // Add gives a new attempt its sequence and its position in its customers' order. It has no branches, so it can conclude at once.
 func (m *Manager) Add(now time.Time, a *Attempt, plan *operation.Plan, createdAt int64) {
 	a.Plan, a.Sequence, a.CreatedAt, a.startedAt = plan, m.GetNextSequence(), createdAt, now
-	a.VoterSequence, m.attempts = a.Sequence, append(m.attempts, a)
+	a.VoterSequence, m.attempts = a.Sequence, enqueue(m.attempts, a)
 	m.attemptCount++
 	m.enqueueBehindCustomers(a)
+}
+
+// enqueue is append for a queue that is resliced from its front. The usual growth would copy each element four times.
+func enqueue(queue []*Attempt, a *Attempt) []*Attempt {
+	if len(queue) == cap(queue) {
+		const minFreeCount = 256
+		queue = slices.Grow(queue, 3*len(queue)+minFreeCount)
+	}
+	return append(queue, a)
 }
 
 // AddBranches gives an attempt one branch for each participant of its plan. The caller may then set their stages.
