@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
@@ -15,7 +16,12 @@ const (
 	maxMailboxBytes = 128 << 20
 	// maxStepDuration is the time after which an actor with a backlog lets the rest of its thread run.
 	maxStepDuration = 2 * time.Millisecond
+	// maxSliceBytes of entries take about an eventloop.BackgroundSlice to apply.
+	maxSliceBytes = 4 << 10
 )
+
+// follower is an actor for whose work nobody waits while it is following.
+type follower interface{ IsFollowing() bool }
 
 // driver runs one actor in a Loop.
 type driver struct {
@@ -23,6 +29,9 @@ type driver struct {
 	loop   *eventloop.Loop
 	actor  message.Actor
 	logger *slog.Logger
+	// follower is actor or nil. isFollowing is as of the last step.
+	follower    follower
+	isFollowing bool
 
 	// batch[receivedCount:] was taken from the mailbox, and waits for the actor.
 	batch         []message.Message
@@ -40,6 +49,7 @@ func (d *driver) Send(m message.Message) { d.router.send(m) }
 // start runs actor whenever it has messages, and once at the start.
 func (d *driver) start(actor message.Actor) {
 	d.actor, d.wakeAt = actor, time.Now()
+	d.follower, _ = actor.(follower)
 	d.loop.AddFlusher(d.runActor)
 	if batcher, isBatcher := actor.(message.Batcher); isBatcher {
 		d.loop.AddBatcher(flushedBatcher{batcher, d})
@@ -74,7 +84,11 @@ func (d *driver) enqueue(m message.Message) {
 		d.mailbox, d.mailboxBytes = append(d.mailbox, m), d.mailboxBytes+len(m.Payload)
 	}
 	d.mutex.Unlock()
-	d.loop.Wake()
+	if messageType, _ := m.Open(); messageType == message.Requests && m.From.Node != m.To.Node {
+		d.loop.WakeForRound() // The Loop of the peer sockets would spend a quarter of its time on these wake-ups.
+	} else {
+		d.loop.Wake()
+	}
 }
 
 func (d *driver) runActor(start time.Time) time.Time {
@@ -90,15 +104,22 @@ func (d *driver) runActor(start time.Time) time.Time {
 	if d.receivedCount < len(d.batch) {
 		prefetchPayload(d.batch[d.receivedCount].Payload)
 	}
-	var elapsed time.Duration
-	for ; d.receivedCount < len(d.batch) && elapsed < maxStepDuration; d.receivedCount++ {
+	elapsed, maxDuration := time.Duration(0), maxStepDuration
+	if d.isFollowing {
+		maxDuration = eventloop.BackgroundSlice
+	}
+	for d.receivedCount < len(d.batch) && elapsed < maxDuration {
 		if next := d.receivedCount + 1; next < len(d.batch) {
 			prefetchPayload(d.batch[next].Payload)
 		}
-		d.actor.Receive(start.Add(elapsed), d.batch[d.receivedCount])
-		d.batch[d.receivedCount], elapsed = message.Message{}, time.Since(start)
+		d.actor.Receive(start.Add(elapsed), d.takeMessage())
+		elapsed = time.Since(start)
 	}
 	d.wakeAt = d.actor.Flush(start.Add(elapsed))
+	if d.follower != nil && d.follower.IsFollowing() != d.isFollowing {
+		d.isFollowing = !d.isFollowing
+		d.loop.SetBackground(d.isFollowing)
+	}
 	if hadBacklog || d.receivedCount < len(d.batch) {
 		d.loop.Wake()
 	}
@@ -106,6 +127,24 @@ func (d *driver) runActor(start time.Time) time.Time {
 		d.logger.Warn("an actor stalled", "duration", elapsed)
 	}
 	return d.wakeAt
+}
+
+// takeMessage divides a follower's entries, because a step can end only between two messages.
+func (d *driver) takeMessage() message.Message {
+	next := &d.batch[d.receivedCount]
+	m := *next
+	if event, isEntries := m.Event.(replication.EntriesCommitted); isEntries && d.isFollowing {
+		size := 0
+		for i, entry := range event.Entries[:len(event.Entries)-1] {
+			if size += len(entry.Data); size >= maxSliceBytes {
+				m.Event, next.Event = replication.EntriesCommitted{Entries: event.Entries[:i+1]}, replication.EntriesCommitted{Entries: event.Entries[i+1:]}
+				return m
+			}
+		}
+	}
+	*next = message.Message{}
+	d.receivedCount++
+	return m
 }
 
 // prefetchPayload starts to load the beginning of a payload, which another core has usually written.

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // slowActor records its events, each of which takes a whole step.
@@ -34,6 +37,27 @@ func TestBacklogIsReceivedInOrderAndInBoundedSteps(t *testing.T) {
 		expected = append(expected, step)
 		if !slices.Equal(actor.events, expected) {
 			t.Fatalf("after step %d the actor has received %v, expected %v", step, actor.events, expected)
+		}
+	}
+}
+
+func TestOnlyFollowerTakesEntriesInSlices(t *testing.T) {
+	entries := make([]raftlog.Entry, 5)
+	for i := range entries {
+		entries[i] = raftlog.Entry{Index: uint64(i), Data: make([]byte, maxSliceBytes/2)}
+	}
+	for isFollowing, expected := range map[bool]string{false: "[[0 1 2 3 4]]", true: "[[0 1] [2 3] [4]]"} {
+		d := &driver{isFollowing: isFollowing, batch: []message.Message{{Event: replication.EntriesCommitted{Entries: entries}}}}
+		var events [][]uint64
+		for d.receivedCount < len(d.batch) {
+			var indexes []uint64
+			for _, entry := range d.takeMessage().Event.(replication.EntriesCommitted).Entries {
+				indexes = append(indexes, entry.Index)
+			}
+			events = append(events, indexes)
+		}
+		if actual := fmt.Sprint(events); actual != expected {
+			t.Errorf("with isFollowing %t the events have the entries %s, expected %s", isFollowing, actual, expected)
 		}
 	}
 }

@@ -60,7 +60,11 @@ func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
 		ports = append(ports, message.GatewayPort+index)
 	}
 	for _, port := range append(ports, listGroupPorts(groups)...) {
-		loop, err := r.scheduler.AddLoop()
+		addLoop := r.scheduler.AddLoop
+		if port.IsGateway() {
+			addLoop = r.scheduler.AddClientLoop
+		}
+		loop, err := addLoop()
 		if err != nil {
 			return err
 		}

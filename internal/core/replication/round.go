@@ -15,6 +15,9 @@ type BatchingMachine interface {
 	CountHeldBytes() int
 }
 
+// IsFollowing reports whether the replica only applies entries, for which no request waits.
+func (r *Replica) IsFollowing() bool { return r.electedTerm == 0 }
+
 // StartRound implements message.Batcher for the leader's proposals, and for a StateMachine that is a BatchingMachine.
 func (r *Replica) StartRound(now time.Time) bool {
 	if r.proposer == nil {

@@ -35,12 +35,20 @@ func (s *Scheduler) balanceLoad(now time.Time) {
 	}
 	s.changePlacement(func(planner *placement.Planner) {
 		for index, l := range s.loops {
+			planner.SetClass(index, l.getClass())
 			if l.isBlocked.Load() {
 				planner.IsolateLoop(index)
 			}
 		}
 		planner.Rebalance(b.percents)
 	})
+}
+
+func (l *Loop) getClass() placement.Class {
+	if l.isBackground.Load() {
+		return placement.Background
+	}
+	return l.class
 }
 
 func (s *Scheduler) changePlacement(change func(*placement.Planner)) {

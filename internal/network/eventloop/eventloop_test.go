@@ -11,8 +11,11 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 func TestMain(m *testing.M) {
@@ -271,4 +274,82 @@ func TestBlockedLoopLeavesAnyThread(t *testing.T) {
 	<-isBlocked
 	busyTime := neighbor.GetBusyTime()
 	waitUntil(t, "the other loop of the thread to run", func() bool { return neighbor.GetBusyTime() > busyTime })
+}
+
+// startIdleLoops returns the started Loops of a Scheduler with one thread. prepare runs before the start.
+func startIdleLoops(t *testing.T, count int, prepare func(loops []*Loop)) []*Loop {
+	s, err := NewScheduler(1)
+	requireNoError(t, err)
+	for range count - 1 {
+		_, err := s.AddLoop()
+		requireNoError(t, err)
+	}
+	prepare(s.loops)
+	s.Start()
+	t.Cleanup(func() { requireNoError(t, s.Stop()) })
+	return s.loops
+}
+
+func TestBackgroundLoopRunsAfterWritesOfOtherLoops(t *testing.T) {
+	events := make(chan string, 3)
+	startIdleLoops(t, 3, func(loops []*Loop) {
+		loops[1].SetBackground(true)
+		loops[1].Post(func() { events <- "background" })
+		loops[2].Post(func() {
+			events <- "foreground"
+			loops[2].Defer(func() { events <- "write" })
+		})
+	})
+	for _, expected := range []string{"foreground", "write", "background"} {
+		if actual := <-events; actual != expected {
+			t.Fatalf("the next event is %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestEndlessLoopsStarveNoOtherLoop(t *testing.T) {
+	loops := startIdleLoops(t, 4, func(loops []*Loop) {
+		for index, l := range loops {
+			l.SetBackground(index >= 2)
+			l.AddFlusher(func(now time.Time) time.Time { return now })
+		}
+	})
+	for _, l := range loops {
+		l.Call(func() {})
+	}
+}
+
+func TestWakeForRoundWaitsOnlyDuringRound(t *testing.T) {
+	batcher := &stubBatcher{deadline: time.Now().Add(time.Hour)}
+	var flushCount atomic.Int64
+	l := startIdleLoops(t, 2, func(loops []*Loop) {
+		loops[1].AddBatcher(batcher)
+		loops[1].AddFlusher(func(time.Time) time.Time {
+			flushCount.Add(1)
+			return time.Time{}
+		})
+	})[1]
+	waitUntil(t, "the round", l.isInRound.Load)
+	l.WakeForRound()
+	l.Call(func() { batcher.deadline = time.Time{} }) // The pending work must not hide this Wake.
+	waitUntil(t, "the end of the round", func() bool { return !l.isInRound.Load() })
+	count := flushCount.Load()
+	l.WakeForRound()
+	waitUntil(t, "a flush", func() bool { return flushCount.Load() > count })
+}
+
+func TestRoundTimeoutIsShorterOutsideSharedThread(t *testing.T) {
+	s, err := NewScheduler(2)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, s.Stop()) }()
+	l, err := s.AddLoop()
+	requireNoError(t, err)
+	l.roundStart = time.Now()
+	l.AddBatcher(&stubBatcher{deadline: l.roundStart.Add(message.RoundTimeout)})
+	for index, expected := range []time.Duration{message.RoundTimeout, dedicatedRoundTimeout} {
+		l.thread.Store(s.threads[index])
+		if l.runPending(); l.roundDeadline.Sub(l.roundStart) != expected {
+			t.Errorf("a round on thread %d lasts %v, expected %v", index, l.roundDeadline.Sub(l.roundStart), expected)
+		}
+	}
 }

@@ -14,21 +14,30 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
+
+// dedicatedRoundTimeout replaces message.RoundTimeout outside the shared thread. A node with several threads has load enough
+// to share each sync and socket write anyway, so longer rounds would save it little (journal/decisions/performance/overlapping-rounds.md).
+const dedicatedRoundTimeout = 4 * time.Millisecond
 
 // Loop is a single-threaded context. Unless stated otherwise, its methods may be called only from its own functions, or
 // before Scheduler.Start.
 type Loop struct {
 	scheduler *Scheduler
 	// index is that in scheduler.loops.
-	index    int
+	index int
+	// class applies unless isBackground.
+	class    placement.Class
 	sockets  *poller
 	flushers []func(now time.Time) time.Time
 	batchers []message.Batcher
 	buffers  bufferPool
 	// now is the start of the current step. wakeAt and roundDeadline are as of the end of the last one.
 	now, wakeAt, roundDeadline time.Time
-	deferred, running          []func()
+	// roundStart is that of the last round in which it sent something.
+	roundStart        time.Time
+	deferred, running []func()
 	// isGateOpen means that input on sockets will end the thread's wait. hasBacklog means that a read left input behind.
 	isGateOpen, hasBacklog bool
 	// mayHaveBatch means that the Loop has batchers, and has run since its last round started.
@@ -41,9 +50,13 @@ type Loop struct {
 	// isBlocked is set from the watchdog's takeover of the thread until the end of the step.
 	isBlocked atomic.Bool
 	isPending atomic.Bool
-	busyTime  atomic.Int64
-	mutex     sync.Mutex
-	posted    []func()
+	// isInRound means that the thread's wait ends by roundDeadline.
+	isInRound atomic.Bool
+	// isBackground is set by SetBackground.
+	isBackground atomic.Bool
+	busyTime     atomic.Int64
+	mutex        sync.Mutex
+	posted       []func()
 }
 
 // Now returns the time at which the current step started.
@@ -64,6 +77,12 @@ func (l *Loop) AddFlusher(flush func(now time.Time) time.Time) {
 
 // AddBatcher includes batcher in the rounds of the Loop's thread. Batchers start in the order of their Loops' creation.
 func (l *Loop) AddBatcher(batcher message.Batcher) { l.batchers = append(l.batchers, batcher) }
+
+// SetBackground says whether nobody waits for the Loop's work. Its flushers then run after those of the other Loops and
+// their writes, and should return after BackgroundSlice. It starts no rounds.
+func (l *Loop) SetBackground(isBackground bool) { l.isBackground.Store(isBackground) }
+
+func (l *Loop) hasRounds() bool { return len(l.batchers) > 0 && !l.isBackground.Load() }
 
 // Defer runs function at the end of this iteration, after all Loops of the thread have produced their output.
 func (l *Loop) Defer(function func()) { l.deferred = append(l.deferred, function) }
@@ -91,8 +110,21 @@ func (l *Loop) Call(function func()) {
 
 // Wake makes the flushers run. Any goroutine may call it.
 func (l *Loop) Wake() {
-	if !l.isPending.Swap(true) {
+	l.markPending()
+	l.thread.Load().wake()
+}
+
+// WakeForRound is Wake for work that waits for the next round anyway. During a round it leaves the thread asleep.
+func (l *Loop) WakeForRound() {
+	if l.markPending(); !l.isInRound.Load() {
 		l.thread.Load().wake()
+	}
+}
+
+// markPending avoids a write to a cache line that other cores read.
+func (l *Loop) markPending() {
+	if !l.isPending.Load() {
+		l.isPending.Store(true)
 	}
 }
 
@@ -108,12 +140,16 @@ func (l *Loop) runPending() {
 	l.running, l.posted = l.posted, l.running
 	l.mutex.Unlock()
 	l.runFunctions()
-	l.wakeAt, l.roundDeadline, l.mayHaveBatch = time.Time{}, time.Time{}, len(l.batchers) > 0
+	l.wakeAt, l.roundDeadline = time.Time{}, time.Time{}
 	for _, flush := range l.flushers {
 		l.wakeAt = message.GetEarlier(l.wakeAt, flush(l.now))
 	}
+	l.mayHaveBatch = l.hasRounds()
 	for _, batcher := range l.batchers {
 		l.roundDeadline = message.GetLater(l.roundDeadline, batcher.GetRoundDeadline())
+	}
+	if !l.roundDeadline.IsZero() && !l.thread.Load().isShared() {
+		l.roundDeadline = message.GetEarlier(l.roundDeadline, l.roundStart.Add(dedicatedRoundTimeout))
 	}
 }
 
@@ -146,6 +182,7 @@ func (l *Loop) startRound() {
 	l.mayHaveBatch = false
 	for _, batcher := range l.batchers {
 		if batcher.StartRound(l.now) {
+			l.roundStart = l.now
 			l.isPending.Store(true)
 		}
 	}

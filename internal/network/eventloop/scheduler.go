@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 // Scheduler owns Loops and their threads. A running thread keeps a processor, so GOMAXPROCS must exceed the number of threads.
@@ -50,13 +52,16 @@ func (s *Scheduler) CountLoops() int { return len(s.loops) }
 func (s *Scheduler) CountThreads() int { return int(s.threadCount.Load()) }
 
 // AddLoop returns a new Loop. It precedes Start.
-func (s *Scheduler) AddLoop() (*Loop, error) { return s.addLoop(false) }
+func (s *Scheduler) AddLoop() (*Loop, error) { return s.addLoop(placement.Ordinary) }
+
+// AddClientLoop is AddLoop for one with client connections. Such Loops share a thread if they can.
+func (s *Scheduler) AddClientLoop() (*Loop, error) { return s.addLoop(placement.Client) }
 
 // AddAttachedLoop is AddLoop for one that serves the primary Loop. It leaves their thread only if the two saturate it, or if it blocks.
-func (s *Scheduler) AddAttachedLoop() (*Loop, error) { return s.addLoop(true) }
+func (s *Scheduler) AddAttachedLoop() (*Loop, error) { return s.addLoop(placement.Attached) }
 
-func (s *Scheduler) addLoop(isAttached bool) (*Loop, error) {
-	l := &Loop{scheduler: s, index: len(s.loops)}
+func (s *Scheduler) addLoop(class placement.Class) (*Loop, error) {
+	l := &Loop{scheduler: s, index: len(s.loops), class: class}
 	t := &thread{scheduler: s}
 	var err error
 	if t.waiter, err = s.addPoller(); err != nil {
@@ -67,7 +72,7 @@ func (s *Scheduler) addLoop(isAttached bool) (*Loop, error) {
 	}
 	s.descriptors = append(s.descriptors, t.wakeDescriptor)
 	s.loops, s.threads = append(s.loops, l), append(s.threads, t)
-	s.balancer.planner.AddLoop(isAttached)
+	s.balancer.planner.AddLoop(class)
 	s.balancer.busyTimes = append(s.balancer.busyTimes, 0)
 	shared := s.threads[0]
 	l.thread.Store(shared)

@@ -16,6 +16,8 @@ const (
 	maxWait = time.Second
 	// dedicatedPollInterval replaces the rounds of a Loop with sockets outside the shared thread, where it cannot see those of the replicas.
 	dedicatedPollInterval = time.Millisecond
+	// BackgroundSlice is the time after which a step of a background Loop should end.
+	BackgroundSlice = 200 * time.Microsecond
 )
 
 // thread runs Loops in one goroutine. Except for the shared one, it ends when it has none.
@@ -30,7 +32,10 @@ type thread struct {
 	isWaiting      atomic.Bool
 	// roundCheckedAt is when the thread last tested for the end of the round.
 	now, roundCheckedAt, pollAt time.Time
-	yieldAt                     time.Time
+	// iterationStart is the end of the last wait.
+	iterationStart, yieldAt time.Time
+	// backgroundIndex is the index in loops of the last background Loop that has run.
+	backgroundIndex int
 	handover
 
 	// stepNumber is odd while the thread is in a step of steppingLoop, which is not the primary Loop.
@@ -65,6 +70,7 @@ func (t *thread) run() {
 				t.runStep(l, (*Loop).runDeferred)
 			}
 		}
+		t.runBackgroundLoops()
 		if t.isShared() {
 			t.scheduler.balanceLoad(t.now)
 		}
@@ -111,8 +117,12 @@ func (t *thread) waitForEvents() {
 	}
 	for _, l := range t.loops {
 		wakeAt = message.GetEarlier(wakeAt, l.wakeAt)
-		if l.roundDeadline.After(t.roundCheckedAt) {
+		hasRoundDeadline := l.roundDeadline.After(t.roundCheckedAt)
+		if hasRoundDeadline {
 			wakeAt = message.GetEarlier(wakeAt, l.roundDeadline)
+		}
+		if l.isInRound.Load() != hasRoundDeadline { // It precedes the test of isPending, which WakeForRound sets first.
+			l.isInRound.Store(hasRoundDeadline)
 		}
 		if l.isPending.Load() || l.hasBacklog || len(l.deferred) > 0 {
 			wakeAt = t.now
@@ -126,6 +136,7 @@ func (t *thread) waitForEvents() {
 	t.waiter.wait(waitStart, max(wakeAt.Sub(t.now), 0))
 	t.isWaiting.Store(false)
 	t.now = time.Now()
+	t.iterationStart = t.now
 	if t.isShared() {
 		if t.scheduler.CountThreads() == 1 {
 			t.scheduler.watchdog.postpone(t.now)
@@ -148,13 +159,26 @@ func (t *thread) runDueLoops() {
 	for range maxPassCount {
 		isIdle := true
 		for _, l := range t.loops {
-			if l.isDue(start) {
+			if !l.isBackground.Load() && l.isDue(start) {
 				t.runStep(l, (*Loop).runPending)
 				isIdle = false
 			}
 		}
 		if isIdle {
 			return
+		}
+	}
+}
+
+// runBackgroundLoops follows the iteration's writes, so their disks and peers work meanwhile. The Loops take turns, for
+// one slice or as long as the rest of the iteration took, which keeps a saturated thread from starving them.
+func (t *thread) runBackgroundLoops() {
+	endsAt := t.now.Add(max(BackgroundSlice, t.now.Sub(t.iterationStart)))
+	for skippedCount := 0; skippedCount < len(t.loops) && t.now.Before(endsAt); skippedCount++ {
+		t.backgroundIndex = (t.backgroundIndex + 1) % len(t.loops)
+		if l := t.loops[t.backgroundIndex]; l.isBackground.Load() && l.isDue(t.now) {
+			t.runStep(l, (*Loop).runPending)
+			skippedCount = -1
 		}
 	}
 }
@@ -185,7 +209,7 @@ func (t *thread) listAnsweredLoops() []*Loop {
 // startRound lets each Loop see what the earlier ones have sent to it, so that it sends the result in the same round.
 func (t *thread) startRound() {
 	for _, l := range t.listAnsweredLoops() {
-		if len(l.batchers) > 0 && l.isPending.Load() {
+		if l.hasRounds() && l.isPending.Load() {
 			t.runStep(l, (*Loop).runPending)
 		}
 		if l.mayHaveBatch {

@@ -65,3 +65,19 @@ These were not timed alone.
 - That a fixed interval of 2 ms is as good as an answer. The interval starts after the clients are read, so votes waited for most of another one.
 - That followers could apply every fourth tick, which saves them a quarter of that work. With one core and a zone lost, their long steps delay every commit:
   in `TestZoneFailureAtPeakLeavesNoBacklog`, p50 rose from 50 to 65 ms, and the longest wait from 1.2 to 3.2 s.
+
+## Rounds on a thread of their own
+
+In the retail mix a third of the checkouts are declines, which take three rounds, and so set p99: 47 ms against 29 ms for commits. At such rates no rounds overlapped, and a prepare waited 2.4 ms for one.
+A quiet 32-core machine, 4 million accounts, one run of 10 s each; p50/p99 in ms, and µs per checkout:
+
+| Longest round | 200,000/s | 270,000/s |
+|---|---|---|
+| 12 ms | 23.3/47; 66 | 28.9/59; 59 |
+| 5 ms, on a grid that all threads share | 22.3/43; 66 | |
+| **4 ms** | | 24.6/53; 59 |
+| 4 ms, on the grid | | 25.3/54; 59 |
+| 3 ms; on the grid | 23.0/49; 71 (steal 0.9%) and 21.2/42; 66 | |
+
+The grid was meant to let groups share socket writes, and saved none. On a crowded machine 4 ms cost 10% more CPU, and 2 ms saturated the leader's shared thread, which made p99 worse.
+Only threads other than the shared one use 4 ms, because a node with one thread saves much by longer rounds.

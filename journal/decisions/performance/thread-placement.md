@@ -32,3 +32,25 @@ against 115 and 106, and at 450,000/s 129 against 160, at equal CPU time. That i
 
 **The load simulator still models one loop per further thread.** A first port to the planner gave `TestOverloadKeepsGoodputInEachSecond` a p99 of 54 ms against its limit of 50,
 with twenty threads on two cores, and its tunnel model counts running threads. The cause was not examined, and the port was not kept.
+
+## Followers apply in the background
+
+**Problem.** In the retail mix a follower is also a gateway, and needs 0.6 to 1.3 cores. Its replicas applied a tick's entries in one burst, ahead of the next log write, its
+acknowledgement and all clients. Above 75% its loops scattered over up to nine threads, each with its own gateway, messages and wake-ups.
+
+A replica that does not lead is now a background loop. It runs after the iteration's writes, in slices of 0.2 ms, or as long as the rest of the iteration took.
+Background loops leave a busy thread first and together, and client loops merge with each other first.
+
+A quiet 32-core machine, the retail mix with 4 million accounts, one run of 10 s each:
+
+| Load | Before | After |
+|---|---|---|
+| 200,000/s: p50/p99 in ms; µs per checkout | 24.6/49; 64 | 23.3/47; 66 |
+| The same: p99 of a follower's iteration, and of its log write, in ms (before: slices off) | 5.5, 8.1 | 1.2, 2.9 |
+| 270,000/s | 33.3/65; 64 | 28.9/59; 59 |
+| Standard, 15,000/s: p50/p99; cores | 10.2/18; 1.92 | 8.8/13; 1.75 |
+
+## Forwarded requests wake no leader during its round
+
+The order leader's shared thread was over 80% busy, and a quarter of that was waking replicas' threads, at about 10 µs each in a virtual machine. A request that arrives during a round
+now waits for the next answer or the round's end. At 220,000/s the replicas' iterations fell from 26,500 to 14,700/s, and all nodes' context switches from 54,000 to 42,000/s. The latency did not change measurably.

@@ -16,6 +16,8 @@ const (
 	// A thread is split when its mean exceeds maxPercent, where queues start to grow, or one window saturatedPercent.
 	// Two are merged if their sum stays below minPercent.
 	saturatedPercent, maxPercent, minPercent = 90, 75, 50
+	// maxClassPercent replaces minPercent for two threads of one Class.
+	maxClassPercent = 60
 	// meanWindowCount is the time constant of a mean.
 	meanWindowCount = 4
 	// sharedBiasPercent keeps the shared thread the least loaded, because every message and log write passes through it.
@@ -28,13 +30,28 @@ const (
 	peakDecayDivisor = 8
 )
 
+// Class says with which others a loop is best placed.
+type Class uint8
+
+const (
+	// Ordinary loops have no preference.
+	Ordinary Class = iota
+	// An Attached loop leaves the shared thread only after the others have.
+	Attached
+	// Client loops on one thread share their wake-ups, and their messages to each leader.
+	Client
+	// Background loops leave a thread first, and together. Nobody waits for them, so they are woken only once per tick.
+	Background
+)
+
 type loop struct {
+	class                Class
 	thread               int
 	percent, peakPercent int
 	meanPercent          float64
 	// heldWindowCount is the number of windows for which its thread is not merged.
-	heldWindowCount          int
-	prefersShared, isBlocked bool
+	heldWindowCount int
+	isBlocked       bool
 }
 
 // thread sums the loops of one thread.
@@ -42,6 +59,8 @@ type thread struct {
 	loopCount, percent, peakPercent int
 	meanPercent                     float64
 	isHeld                          bool
+	// class is that of all its loops, or else Ordinary.
+	class Class
 }
 
 // Planner is deterministic. Its zero value has no loops.
@@ -53,11 +72,14 @@ type Planner struct {
 	threads []thread
 }
 
-// AddLoop adds a loop to the shared thread. With prefersShared, it leaves only after the others have.
-func (p *Planner) AddLoop(prefersShared bool) {
-	p.loops, p.threads = append(p.loops, loop{prefersShared: prefersShared}), append(p.threads, thread{})
+// AddLoop adds a loop to the shared thread.
+func (p *Planner) AddLoop(class Class) {
+	p.loops, p.threads = append(p.loops, loop{class: class}), append(p.threads, thread{})
 	p.sumThreads()
 }
+
+// SetClass takes effect with the next Rebalance.
+func (p *Planner) SetClass(loopIndex int, class Class) { p.loops[loopIndex].class = class }
 
 // GetThread returns the thread of a loop, which is less than the number of loops.
 func (p *Planner) GetThread(loopIndex int) int { return p.loops[loopIndex].thread }
@@ -91,16 +113,21 @@ func (p *Planner) Rebalance(percents []int) {
 		l.peakPercent = max(l.percent, l.peakPercent*(peakDecayDivisor-1)/peakDecayDivisor)
 		l.meanPercent += (float64(l.percent) - l.meanPercent) / meanWindowCount
 	}
-	if p.fitsOneThread() {
-		for i := range p.loops {
-			p.loops[i].thread = 0
-		}
+	p.gatherIfFits(func(*loop) bool { return true })
+	if p.MaxThreadCount > 1 {
+		p.gatherIfFits(func(l *loop) bool { return l.class != Background })
 	}
 	p.sumThreads()
 	for index := range p.threads {
-		if t := p.threads[index]; t.percent > saturatedPercent || t.percent > maxPercent && t.meanPercent > maxPercent {
+		if p.threads[index].isOverloaded() {
+			p.moveBackgroundLoops(index)
+		}
+		if p.threads[index].isOverloaded() {
 			p.splitThread(index)
 		}
+	}
+	for index := len(p.threads) - 1; index > 0; index-- {
+		p.mergeWithinClass(index)
 	}
 	for index := len(p.threads) - 1; index > 0; index-- {
 		p.mergeThread(index, minPercent)
@@ -113,23 +140,51 @@ func (p *Planner) Rebalance(percents []int) {
 	}
 }
 
-// fitsOneThread needs no margin, because loops that share all rounds and need no wake-ups cost about a fifth less.
-func (p *Planner) fitsOneThread() bool {
+func (t *thread) isOverloaded() bool {
+	return t.percent > saturatedPercent || t.percent > maxPercent && t.meanPercent > maxPercent
+}
+
+// gatherIfFits moves the selected loops to the shared thread. It needs no margin, because loops that share all rounds and
+// need no wake-ups cost about a fifth less.
+func (p *Planner) gatherIfFits(isSelected func(*loop) bool) {
 	percent, meanPercent := 0, 0.0
-	for _, l := range p.loops {
-		if l.heldWindowCount > 0 {
-			return false
+	for i := range p.loops {
+		if l := &p.loops[i]; isSelected(l) && l.heldWindowCount > 0 {
+			return
+		} else if isSelected(l) || l.thread == 0 {
+			percent, meanPercent = percent+l.percent, meanPercent+l.meanPercent
 		}
-		percent, meanPercent = percent+l.percent, meanPercent+l.meanPercent
 	}
-	return percent < maxPercent && meanPercent < maxPercent
+	for i := range p.loops {
+		if l := &p.loops[i]; isSelected(l) && percent < maxPercent && meanPercent < maxPercent {
+			l.thread = 0
+		}
+	}
+}
+
+// moveBackgroundLoops gives those of source one free thread, if source has other loops too.
+func (p *Planner) moveBackgroundLoops(source int) {
+	if p.threads[source].class == Background || p.CountThreads() >= p.MaxThreadCount {
+		return
+	}
+	target := p.findFreeThread()
+	for i := range p.loops {
+		if l := &p.loops[i]; l.thread == source && l.class == Background {
+			l.thread, l.heldWindowCount = target, holdWindowCount
+		}
+	}
+	p.sumThreads()
 }
 
 func (p *Planner) sumThreads() {
 	clear(p.threads)
 	for _, l := range p.loops {
 		t := &p.threads[l.thread]
-		t.loopCount++
+		if t.loopCount++; t.loopCount == 1 {
+			t.class = l.class
+		} else if t.class != l.class {
+			t.class = Ordinary
+		}
 		t.percent += l.percent
 		t.peakPercent += l.peakPercent
 		t.meanPercent += l.meanPercent
@@ -146,7 +201,7 @@ func (p *Planner) findFreeThread() int {
 func (p *Planner) splitThread(source int) {
 	var candidates, preferring []*loop
 	for i := 1; i < len(p.loops); i++ {
-		if l := &p.loops[i]; l.thread == source && l.prefersShared && source == 0 {
+		if l := &p.loops[i]; l.thread == source && l.class == Attached && source == 0 {
 			preferring = append(preferring, l)
 		} else if l.thread == source {
 			candidates = append(candidates, l)
@@ -194,15 +249,25 @@ func (p *Planner) getBiasedPercent(index int) int {
 	return p.threads[index].percent
 }
 
+// mergeWithinClass judges by the means, because the peaks of many small loops rarely coincide.
+func (p *Planner) mergeWithinClass(source int) {
+	if merged := p.threads[source]; merged.class == Client || merged.class == Background {
+		p.mergeIntoFirst(source, func(t thread) bool {
+			return t.class == merged.class && t.meanPercent+merged.meanPercent < maxClassPercent && t.percent+merged.percent < maxClassPercent
+		})
+	}
+}
+
 // mergeThread moves all loops of source to the first thread with which they stay below limitPercent.
 func (p *Planner) mergeThread(source, limitPercent int) {
-	merged := p.threads[source]
-	if merged.loopCount == 0 || merged.isHeld {
+	p.mergeIntoFirst(source, func(t thread) bool { return t.peakPercent+p.threads[source].peakPercent < limitPercent })
+}
+
+func (p *Planner) mergeIntoFirst(source int, hasRoom func(thread) bool) {
+	if merged := p.threads[source]; merged.loopCount == 0 || merged.isHeld {
 		return
 	}
-	target := slices.IndexFunc(p.threads[:source], func(t thread) bool {
-		return t.loopCount > 0 && !t.isHeld && t.peakPercent+merged.peakPercent < limitPercent
-	})
+	target := slices.IndexFunc(p.threads[:source], func(t thread) bool { return t.loopCount > 0 && !t.isHeld && hasRoom(t) })
 	if target < 0 {
 		return
 	}

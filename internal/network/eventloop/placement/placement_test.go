@@ -9,7 +9,10 @@ import (
 func newPlanner(maxThreadCount, loopCount int) *Planner {
 	p := &Planner{MaxThreadCount: maxThreadCount}
 	for index := range loopCount {
-		p.AddLoop(index == 1)
+		p.AddLoop(Ordinary)
+		if index == 1 {
+			p.SetClass(index, Attached)
+		}
 	}
 	return p
 }
@@ -98,5 +101,38 @@ func TestBurstDoesNotKeepModerateLoadOnSeveralThreads(t *testing.T) {
 	}
 	if runWindows(p, 20, demands); p.CountThreads() != 1 {
 		t.Errorf("the threads after the burst are %v, expected 1", listThreads(p))
+	}
+}
+
+// newFollowerPlanner has four Client loops from index 2, and four Background loops after them.
+func newFollowerPlanner() *Planner {
+	p := newPlanner(16, 10)
+	for index := range 4 {
+		p.SetClass(2+index, Client)
+		p.SetClass(6+index, Background)
+	}
+	return p
+}
+
+func TestBackgroundLoopsLeaveFirstAndTogether(t *testing.T) {
+	p, expected := newFollowerPlanner(), []int{0, 0, 0, 0, 0, 0, 1, 1, 1, 1}
+	for range 50 {
+		if runWindows(p, 1, []int{15, 5, 10, 10, 10, 10, 12, 12, 12, 12}); !slices.Equal(listThreads(p), expected) {
+			t.Fatalf("the threads are %v, expected %v", listThreads(p), expected)
+		}
+	}
+	if runWindows(p, 20, []int{15, 5, 5, 5, 5, 5, 5, 5, 5, 5}); p.CountThreads() != 1 {
+		t.Errorf("the threads under a lower load are %v, expected 1", listThreads(p))
+	}
+}
+
+func TestClientLoopsRejoinAfterBurst(t *testing.T) {
+	for peerPercent, expectedCount := range map[int]int{10: 2, 40: 3} {
+		p := newFollowerPlanner()
+		runWindows(p, 5, []int{peerPercent, 5, 60, 60, 60, 60, 12, 12, 12, 12})
+		runWindows(p, 20, []int{peerPercent, 5, 13, 13, 13, 13, 12, 12, 12, 12})
+		if threads := listThreads(p); len(slices.Compact(threads[2:6])) != 1 || p.CountThreads() != expectedCount {
+			t.Errorf("with peers at %d%% the threads are %v, expected %d with one for all clients", peerPercent, listThreads(p), expectedCount)
+		}
 	}
 }
