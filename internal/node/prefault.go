@@ -5,6 +5,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/offheap"
@@ -23,11 +25,20 @@ const (
 )
 
 func (n *node) isWorthPrefaulting() bool {
+	if !hasMemoryForEachNode(n.config.CountColocated(n.self)) {
+		return false
+	}
 	var dataBytes int64
 	for _, s := range n.stores {
 		dataBytes += int64(s.byteCount.Load()) + s.GetUnsavedSize()
 	}
 	return dataBytes >= minPrefaultDataBytes
+}
+
+// hasMemoryForEachNode is false on a machine with so many nodes that they cannot all have a peak.
+func hasMemoryForEachNode(nodeCount int) bool {
+	var info unix.Sysinfo_t
+	return unix.Sysinfo(&info) == nil && info.Totalram*uint64(info.Unit) >= uint64(nodeCount)*maxResidentLimit
 }
 
 func (n *node) prefaultMemory(ctx context.Context) {

@@ -12,3 +12,4 @@ A virtual machine whose host has not backed a page takes up to 13 µs for it. Pa
 
 The runtime releases heap that a cycle has not used, and forces a cycle after 2 minutes. So an idle node allocates 2 MiB of garbage per second.
 A node starts all this only once it has 512 KiB of rows, so trials and most tests stay small.
+It also needs 1,900 MiB of the machine's memory per node on its host. Otherwise 1,000 nodes would hold 400 GiB at any rate.
