@@ -125,6 +125,7 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.Layout = event.Layout
 		for _, g := range h.groups {
 			g.announcer.SetLayout(h.Layout, g.Group)
+			g.replica.isActive.Store(h.Layout.FindGroupByID(g.ID).State == layout.ActiveGroup)
 		}
 	case message.PeerDown:
 		for _, s := range h.sets {

@@ -28,6 +28,8 @@ type publishedReconciliation struct {
 	reconciledTerm atomic.Uint64
 	hasLostCommits atomic.Bool
 	isStandby      atomic.Bool
+	// isActive is set by the Host while its layout has the group as active. A blocked Replica would not publish that.
+	isActive atomic.Bool
 	// isHistoryConfirmed is the Host's, as of its last tick.
 	isHistoryConfirmed atomic.Bool
 }
@@ -37,7 +39,7 @@ type publishedReconciliation struct {
 func (r *Replica) IsHistoryConfirmed() bool { return r.isHistoryConfirmed.Load() }
 
 // IsStandby returns ReconciliationState.IsStandby. Any goroutine may call it.
-func (r *Replica) IsStandby() bool { return r.isStandby.Load() }
+func (r *Replica) IsStandby() bool { return r.isStandby.Load() && !r.isActive.Load() }
 
 func (r *Replica) publishReconciliation() {
 	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler {

@@ -9,9 +9,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// maxVisitedCount bounds the time of a page whose items mostly belong to other targets.
-const maxVisitedCount = 20_000
-
 // page is one step of a target's copy of a source. The target logs it as it arrives.
 type page struct {
 	// position is the target's after this page.
@@ -54,7 +51,9 @@ func readRun(runs *codec.Reader) (section schema.Section, items []byte) {
 type PageBuilder struct {
 	slots schema.SlotRange
 	// itemLimit is 0 for none.
-	itemLimit, visitedCount int
+	itemLimit int
+	// visitLimit also counts the items of other targets, and so bounds the time of the read.
+	visitLimit, visitedCount int
 	content
 	// items is the last run, which runs lacks.
 	section schema.Section
@@ -97,7 +96,7 @@ func (b *PageBuilder) CountFreeItems() int {
 	case b.itemLimit > 0:
 		return max(b.itemLimit-int(b.itemCount), 0)
 	}
-	return max(maxVisitedCount-b.visitedCount, 0)
+	return max(b.visitLimit-b.visitedCount, 0)
 }
 
 // ScanTable adds the items with keys from start to before end, which is nil for the end of the table. encodeItem, unless it

@@ -35,6 +35,8 @@ type Machine interface {
 	IsConfirmed() bool
 	// CanHandOver is false while the group has state that no target can inherit, such as that of an unfinished restore.
 	CanHandOver() bool
+	// CountTransactions increases by about one with each transaction. It may jump in either direction.
+	CountTransactions() uint64
 	// Drain reports whether no transaction can change a frozen group's tables any more. It is called until that is so.
 	Drain(now time.Time) (isDrained bool)
 	// NewExport returns the read of the page at cursor, which starts at once. It adds the page's items to page.

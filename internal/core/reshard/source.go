@@ -8,12 +8,15 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // source is a leader's state for the pages and for the driver's requests.
 type source struct {
 	// isExporting has the targets whose page is being read. Their repeated queries would only slow that down.
 	isExporting map[layout.GroupID]bool
+	// transactionCounts has Machine.CountTransactions as of each target's last page.
+	transactionCounts map[layout.GroupID]uint64
 	// freezingID and abortingID are those of the last such proposals.
 	freezingID, abortingID uint64
 	// sendAt is when the driver is next asked for its decision, or told of the retirement. isRetiredNoticeDue overrides it.
@@ -65,8 +68,12 @@ func (l *leader) exportPage(target *layout.Group, previous position, done func(*
 			final.cutoverID, final.inheritance = l.cutoverID, l.Machine.GetInheritance()
 			final.inheritance.lineage = l.lineage.merge(Lineage{l.describeSelf()})
 		}
-		builder := PageBuilder{slots: schema.SlotRange{First: target.FirstSlot, End: target.EndSlot}, itemLimit: l.pageItemLimit}
-		l.Reads.Start(0, l.Machine.NewExport(previous.cursor, builder), func(response schema.Response) {
+		builder := PageBuilder{slots: schema.SlotRange{First: target.FirstSlot, End: target.EndSlot}, itemLimit: l.pageItemLimit, visitLimit: l.computeVisitLimit(target)}
+		read := func(state.Reader) schema.Response { return builder.Finish(nil, true) }
+		if target.SharesSlots(l.Group) {
+			read = l.Machine.NewExport(previous.cursor, builder)
+		}
+		l.Reads.Start(0, read, func(response schema.Response) {
 			if response.Code != schema.OK {
 				done(nil)
 				return

@@ -98,6 +98,7 @@ func (l *leader) receivePage(now time.Time, source *layout.Group, reader *codec.
 			p.proposed = received.position
 			l.proposer.EndEntry() // The events of an entry are one value, which each page of the feed decodes.
 			l.proposer.Propose(append(codec.AppendUint(newCommand(importPage), uint64(source.ID)), encoded...))
+			l.proposer.EndEntry() // In a round, the page would delay the next round of the node's serving groups.
 		}
 	}
 }

@@ -112,6 +112,8 @@ func (c reshardMachine) PrepareChange(now time.Time) (isPrepared bool) {
 		!slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.GetState() == scheduler.Decided })
 }
 
+func (c reshardMachine) CountTransactions() uint64 { return c.leader.attempts.GetNextSequence() }
+
 func (c reshardMachine) Drain(now time.Time) (isDrained bool) {
 	l := c.leader
 	if l == nil {

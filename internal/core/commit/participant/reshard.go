@@ -129,6 +129,8 @@ func (p reshardMachine) CanHandOver() bool {
 
 func (reshardMachine) PrepareChange(time.Time) (isPrepared bool) { return true }
 
+func (p reshardMachine) CountTransactions() uint64 { return p.prepares.serial }
+
 // Drain ignores the prepares without a reservation. This leader has refused them, and no leader of a frozen group accepts one.
 func (p reshardMachine) Drain(time.Time) (isDrained bool) {
 	for _, s := range p.prepares.sources {

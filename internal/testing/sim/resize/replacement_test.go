@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -33,4 +35,13 @@ func TestResizeFinishesAfterDeadMemberIsReplaced(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTargetLeaderThatBlocksDuringCutoverIsReplaced(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		target := s.StartMove(sim.InventoryGroup)
+		awaitPhase(s, sim.InventoryGroup, reshard.Committed)
+		s.GetLeader(target).BlockActors(sim.Forever, message.GetGroupPort(target))
+		s.ExecuteCheckouts("after", 2)
+	})
 }
