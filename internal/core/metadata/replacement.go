@@ -49,7 +49,7 @@ func startReplacement(t *layout.Topology, o observation) (obstacles error) {
 	for _, set := range c.sets {
 		for index, dead := range set {
 			silentCount := set.countReports(func(r *Report) bool { return r.Stamp == o.stamp && r.SilentTicks[index] >= timeoutTicks })
-			if dead.report != nil || dead.isFreed || silentCount < quorumSize {
+			if dead.report != nil || silentCount < quorumSize {
 				continue
 			}
 			spare, err := c.selectSpare(set, dead)
