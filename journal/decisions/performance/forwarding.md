@@ -42,3 +42,20 @@ This was not timed by itself. What remains, 5% of all samples in the retail mix,
 A leader asks for [relays](../../experiments/performance/fan-in.md) above 3,000 outside messages per second, which assumed one gateway per node and rounds of 6 ms.
 With rounds of 2 ms, five nodes with two gateways each exceed it. A profile of a sell-out on ten nodes had relayed calls, each with a further hop and round.
 A node now counts once per 2 ms, since its gateways share a connection. A relayed call is also pooled, instead of four allocations. Neither was timed by itself.
+
+## Clients that are not in Go
+
+`wrk` with 300 connections in a closed loop, one-line carts, 16 cores of a crowded machine, logs in memory, 5 s per run:
+
+| Path | Checkouts/s | Nodes, µs each | Proxy, µs each |
+|---|---|---|---|
+| One node, persistent connections | 26,700 | 151 | |
+| One node, a connection per request | 17,100 | 327 | |
+| HAProxy on 16 threads | 21,800, 22,000 | 201, 199 | 336, 322 |
+| **Without its pattern cache** | 24,400, 26,300 | 171, 153 | 264, 239 |
+| HAProxy on 3 threads | 12,700, 15,400 | 240, 195 | 223, 189 |
+| **Without its pattern cache** | 17,200, 17,700 | 197, 189 | 162, 152 |
+
+The proxy costs more than the cluster. Its cache of pattern matches is keyed by the matched text, which never repeats here, so it is off now. Half of the rest is the kernel's work for two hops.
+More threads cost more, since each has its own HTTP/2 connections, but the file sets no count, which would cap the rate. A node's HTTP/1.1 path is kernel time too: the write is 20% of all samples, the read 4%.
+On a quiet machine, HTTP/1.1 to random nodes held 120,000/s with a p99 of 35 ms at 79 µs (one run of 8 s).
