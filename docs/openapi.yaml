@@ -491,12 +491,14 @@ paths:
           application/json:
             schema:
               type: object
-              description: At most one of settings, machines, removed_machines and finalize_upgrade. With none, the request reads the committed topology
+              description: At most one of settings, machines, removed_machines, groups and finalize_upgrade. With none, the request reads the committed topology
               properties:
                 expected_epoch: {type: integer, description: "412 unless it is the current epoch, so that a delayed request reverts nothing. With it, settings raise the epoch even if they keep their values"}
                 settings: {type: object, additionalProperties: {type: string}, description: "Durations by name, such as dead_node_timeout: 10m"}
                 machines: {type: array, items: {$ref: "#/components/schemas/Machine"}, description: All tables of cluster.toml; only for add-nodes}
                 removed_machines: {type: array, items: {type: string}, description: The names of spares and gateways to retire}
+                groups: {type: array, items: {type: object}, description: The groups that will be active; only for resize}
+                min_step_count: {type: integer, description: "503 until the metadata group knows of this many finished steps of resizes"}
                 finalize_upgrade: {type: boolean}
       responses:
         "200": {description: The committed topology, content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}}

@@ -56,7 +56,7 @@ func decodeTopologyChange(body []byte) (metadata.Change, error) {
 		return nil, err
 	}
 	change, err := selectTopologyChange(&request)
-	if request.ExpectedEpoch != nil {
+	if change = metadata.RequireStepCount(request.MinStepCount, change); request.ExpectedEpoch != nil {
 		// A setting that is confirmed at its current value must outlast a delayed request too. The other changes cannot be reverted.
 		if len(request.Settings) > 0 {
 			change = metadata.RaiseEpoch(change)

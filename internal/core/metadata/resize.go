@@ -36,6 +36,16 @@ func StartResize(desired []layout.Group) Change {
 	}
 }
 
+// RequireStepCount fails transiently until the metadata group has learned of the cutovers that the requester knows.
+func RequireStepCount(minCount uint32, change Change) Change {
+	return func(t *layout.Topology, reports Reports) error {
+		if count := t.GetLayout(layout.New(nil, 0)).StepCount; count < minCount {
+			return fmt.Errorf("%w of the last cutover: min_step_count is %d, but it knows of %d steps", ErrNoReport, minCount, count)
+		}
+		return change(t, reports)
+	}
+}
+
 func hasPlacement(l *layout.Layout, desired []layout.Group) bool {
 	return len(desired) == len(l.ListActiveGroups()) && !slices.ContainsFunc(l.ListActiveGroups(), func(g *layout.Group) bool {
 		return !slices.ContainsFunc(desired, func(d layout.Group) bool {

@@ -55,3 +55,13 @@ func TestStoppedFreedNodesBlockNoReplacement(t *testing.T) {
 		t.Errorf("node 2 runs on machine %d with the obstacles %v, expected the spare 12", f.findMachine(2), obstacles)
 	}
 }
+
+func TestResizeAfterUnreportedCutoverIsRepeated(t *testing.T) {
+	f := newFixture(2)
+	if err := StartResize(listGroupsAfterMove(f, 15, 16, 17, 18, 19))(f.topology, f.reports); err != nil {
+		t.Fatal(err)
+	}
+	if err := RequireStepCount(1, StartResize(listGroupsAfterMove(f)))(f.topology, f.reports); !IsTransient(err) {
+		t.Errorf("a resize that follows an unreported cutover has the error %v, expected a transient one", err)
+	}
+}

@@ -10,6 +10,8 @@ import (
 type TopologyChange struct {
 	// ExpectedEpoch, unless it is nil, must be the current epoch. A delayed request then reverts no later change.
 	ExpectedEpoch *uint64 `json:"expected_epoch,omitempty"`
+	// MinStepCount makes the change wait for that many finished steps of resizes. A cutover starts no epoch.
+	MinStepCount uint32 `json:"min_step_count,omitzero"`
 	// Settings has the new values by their names.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Machines has all tables of a cluster file, of which the cluster adds those that it lacks.

@@ -106,7 +106,7 @@ func (s *Scenario) placeOnSpares(source layout.GroupID) (desired []layout.Group)
 func (s *Simulation) StartResize(desired []layout.Group, retention time.Duration) {
 	s.Tracef("resize to %+v", desired)
 	firstID := len(s.Layout.Groups)
-	committed, err := s.ChangeTopology(func(t *layout.Topology, _ metadata.Reports) error {
+	committed, err := s.ChangeTopology(metadata.RequireStepCount(s.Layout.StepCount, func(t *layout.Topology, _ metadata.Reports) error {
 		if t.Settings.DeadNodeTimeout, t.Settings.RetiredGroupRetention = time.Hour, retention; len(t.Groups) > firstID {
 			return nil // An earlier copy of the request has made the plan.
 		}
@@ -115,7 +115,7 @@ func (s *Simulation) StartResize(desired []layout.Group, retention time.Duration
 			t.Groups[i].State = layout.ImportingGroup
 		}
 		return err
-	})
+	}))
 	if err != nil {
 		Failf("the metadata group refuses the resize: %v", err)
 	}

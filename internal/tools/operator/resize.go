@@ -183,7 +183,7 @@ func (c *Client) StartResize(ctx context.Context, plan *ResizePlan) error {
 	if plan.IsRunning || len(plan.Steps) == 0 {
 		return nil
 	}
-	_, err := c.ChangeTopology(ctx, control.TopologyChange{Groups: plan.desired})
+	_, err := c.ChangeTopology(ctx, control.TopologyChange{Groups: plan.desired, MinStepCount: c.Config.Layout.StepCount})
 	return err
 }
 
