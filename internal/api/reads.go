@@ -96,6 +96,10 @@ func (w *pageWriter) failPage(code schema.Code) {
 		w.failInvalid(fmt.Sprintf("cursor %s %v, or was issued with other query parameters", decode.Quote([]byte(w.query.Get("cursor"))), cursor.ErrInvalid))
 		return
 	}
+	if code == schema.CursorInvalidated && w.list.Segments == nil {
+		w.fail(render.Outcome(code), "the cursor is from another cluster, or a resize has replaced the list's groups; read the list again from its start")
+		return
+	}
 	w.failCode(code)
 }
 

@@ -82,7 +82,7 @@ func (c *cluster) selectSpare(set replicaSet, dead *machine) (*machine, error) {
 			return m, nil
 		}
 	}
-	return nil, fmt.Errorf("no running spare has the role %s, the zone %s, cluster version %d, a writable disk and a host outside the replica set", dead.Role, dead.Zone, c.ClusterVersion)
+	return nil, fmt.Errorf("no running spare has the role %s, the zone %s, cluster version %d, a writable disk, a host outside the replica set and no earlier binding to a member", dead.Role, dead.Zone, c.ClusterVersion)
 }
 
 func (c *cluster) checkSetHealth(set replicaSet, dead *machine) error {

@@ -47,6 +47,9 @@ func (c *ChangeLog) PutRow(key []byte, hint *state.RowHint, value []byte) {
 	c.Store.PutRow(key, hint, value)
 }
 
+// DebitRow implements state.Store. It declines, because a change needs the row's new value.
+func (*ChangeLog) DebitRow([]byte, *state.RowHint, int64) bool { return false }
+
 func (c *ChangeLog) addChange(table state.Table, key, value []byte) {
 	for index, exported := range c.tables {
 		if exported != table {
