@@ -45,6 +45,20 @@ An entry can have 256 KiB, which takes a second at 2 Mbit/s. A catch-up of large
 
 Entries under 8 KiB stay whole, and so do all entries once the window has outgrown them, which takes a fast link three round trips.
 
+## What the rate costs an empty disk
+
+Two empty disks rejoined in 2 to 6 s, and once in 14 s, where the third release took 0.5 to 5 s. The cause is the rate: at a low load it allows 2.6 MB/s per group, and an inventory group retains up to 32 MiB of log.
+That release had the same rate, but sent its first window and the last 4 MiB without it, which covered a young cluster's whole log.
+
+| Variant | Rejoin of two nodes after 20 s at 4,000/s (real processes, a busy host) | A zone's return at 20,000/s (simulated, one seed): p99; longest wait |
+|---|---|---|
+| The third release | 0.3 and 0.4 s | |
+| **64 KiB per tick, down to a lag of 512 KiB** | 1.5, 1.7 and 2.2 s | 30 ms; 53 ms |
+| Down to a lag of 4 MiB | 2.1 s | 43 ms; 93 ms |
+| 256 KiB per tick | 0.6 s | 37 ms; 73 ms |
+
+The rate stays. It delays no request, and a faster one costs latency at every return of a zone. A rate that follows the spare CPU of both nodes might give both, and was not built.
+
 ## Limits
 
 Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
