@@ -82,13 +82,11 @@ func (c *http2Connection) runWriter() {
 		c.mutex.Lock()
 		c.writeTimer.Stop()
 		c.takeArrivals()
-		prefetchRequests(c.queue)
-		c.removeQueued(func(e *Exchange) bool { return cancelled.add(e, e.checkCancellation()) })
 		c.blockedIDs = slices.DeleteFunc(c.blockedIDs, func(id uint32) bool {
 			e := c.streams.Find(id)
 			return e == nil || c.writeBody(id, e)
 		})
-		c.startStreams()
+		c.startStreams(&cancelled)
 		isExhausted := c.nextStreamID > maxStreamID
 		frames, c.output = c.output, frames
 		reset := c.bufferedReset
@@ -123,10 +121,19 @@ func prefetchRequests(exchanges []*Exchange) {
 }
 
 // startStreams encodes as much of the queue as the server's stream limit allows. The caller holds the mutex.
-func (c *http2Connection) startStreams() {
+// It does not touch the rest, which under overload can be a hundred thousand exchanges at each wake-up.
+func (c *http2Connection) startStreams(cancelled *failures) {
+	if c.isAtStreamLimit() {
+		return
+	}
+	prefetchRequests(c.queue[:min(int64(len(c.queue)), c.maxStreams.Load()-int64(c.streams.Len()))])
 	now, count := Now(), 0
 	for ; count < len(c.queue) && !c.isAtStreamLimit() && c.nextStreamID <= maxStreamID; count++ {
 		id, e := c.nextStreamID, c.queue[count]
+		if cancelled.add(e, e.checkCancellation()) {
+			c.load.Add(-e.getLoad())
+			continue
+		}
 		c.nextStreamID += 2
 		c.streams.Add(id, e)
 		e.sentAt, e.sendWindow, e.lastMarker = now, c.initialStreamWindow, c.markers.sent
@@ -136,7 +143,12 @@ func (c *http2Connection) startStreams() {
 		}
 	}
 	if count > 0 {
-		c.queue = slices.Delete(c.queue, 0, count)
+		clear(c.queue[:count])
+		if count == len(c.queue) {
+			c.queue = c.queue[:0]
+		} else {
+			c.queue = c.queue[count:]
+		}
 		c.nextWriteAt.Store(int64(now + c.getWriteInterval()))
 	}
 }

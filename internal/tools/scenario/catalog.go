@@ -40,7 +40,7 @@ func listDefinitions() []definition {
 		{name: "rejoin", summary: "A replica returns with an empty, old or corrupt disk.", cases: listRejoinCases()},
 		{name: "rollback", summary: "The same while a commit's other holders are cut off.", cases: listRollbackCases()},
 		{name: "overload", summary: "Ten times the capacity is offered, with retries.", cases: []testCase{{"tenfold", runOverload}}, hasLimitedCores: true},
-		{name: "retries", summary: "Three times the sustained rate, with six attempts and no budget.", cases: []testCase{{"threefold", runRetries}}, hasLimitedCores: true},
+		{name: "retries", summary: "3 and 10 times the sustained rate, with six attempts and no budget.", cases: listRetriesCases(), hasLimitedCores: true},
 		{name: "greedy", summary: "One customer, feed consumers or huge batches flood the nodes.", cases: listGreedyCases(), hasBusyClients: true},
 		{name: "steady", summary: "No fault for --duration. Not part of all.", cases: []testCase{{"no-fault", runSteady}}, isLong: true},
 	}

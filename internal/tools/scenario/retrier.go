@@ -1,12 +1,8 @@
 package scenario
 
 import (
-	"context"
 	"fmt"
-	"net/http"
-	"slices"
-	"strings"
-	"sync"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -16,33 +12,26 @@ import (
 
 const (
 	retryInterval = 500 * time.Millisecond
-	// A timer or a goroutine per retry would overload the generator before the cluster, so a timer wheel sends them.
-	retryTick      = 5 * time.Millisecond
-	retrySlotCount = int(retryInterval / retryTick)
+	// retryConnectionCount is per node.
+	retryConnectionCount = 16
 )
 
-// retrier repeats each unanswered checkout every retryInterval. Unlike the Go client, it has no retry budget.
+// retrier repeats each unanswered checkout every retryInterval, at the node of its first attempt. Unlike the Go client,
+// it has no retry budget.
 type retrier struct {
-	runner                   *runner
-	client                   *client.Client
-	maxAttemptCount          int
-	isRouted                 bool
-	pendingCount, retryCount atomic.Int64
-	firstError               atomic.Pointer[error]
-	slots                    [retrySlotCount]struct {
-		sync.Mutex
-		submissions []*client.Submission
-	}
+	runner          *runner
+	maxAttemptCount int
+	isRouted        bool
+	// connections is indexed by node.
+	connections [][retryConnectionCount]retryConnection
+	// unsentCount counts the retries that HTTP/2's limits held back, because their node was behind.
+	pendingCount, retryCount, unsentCount atomic.Int64
+	firstError                            atomic.Pointer[error]
 }
 
-// startRetrier returns a retrier that ends with the case.
-func (r *runner) startRetrier(maxAttemptCount int, isRouted bool) *retrier {
-	config := r.newClientConfig(r.ListNodes())
-	config.AttemptTimeout, config.RetryTimeout, config.DisableHTTP2 = retryInterval, time.Nanosecond, false
-	config.DisableRouting = !isRouted
-	t, ctx := &retrier{runner: r, client: r.openClient(config), maxAttemptCount: maxAttemptCount, isRouted: isRouted}, r.ctx
-	r.background.Go(func() { t.sendRetries(ctx) })
-	return t
+// newRetrier returns a retrier that ends with the case.
+func (r *runner) newRetrier(maxAttemptCount int, isRouted bool) *retrier {
+	return &retrier{runner: r, maxAttemptCount: maxAttemptCount, isRouted: isRouted, connections: make([][retryConnectionCount]retryConnection, len(r.ListNodes()))}
 }
 
 // startLoad starts the standard workload over HTTP/2, and takes over each checkout whose first attempt fails.
@@ -59,67 +48,27 @@ func (r *runner) newSingleAttemptOptions(rate float64) bench.Options {
 	return options
 }
 
-func (t *retrier) sendRetries(ctx context.Context) {
-	for tick := int(t.runner.getElapsed() / retryTick); ctx.Err() == nil; tick++ {
-		time.Sleep(time.Duration(tick)*retryTick - t.runner.getElapsed())
-		slot := &t.slots[tick%retrySlotCount]
-		slot.Lock()
-		submissions := slot.submissions
-		slot.submissions = nil
-		slot.Unlock()
-		for _, submission := range submissions {
-			t.client.Submit(submission)
-		}
-	}
-}
-
 // handleReply records a sample only once its checkout is answered, or has no attempt left.
 func (t *retrier) handleReply(l *load, s sample, request *client.CheckoutRequest, reply *client.Reply) {
 	if reply.Err == nil {
 		l.add(s)
 		return
 	}
-	submission, attemptTime := &client.Submission{Request: cloneCheckout(request)}, s.scheduledAt
-	attemptCount := 0
-	submission.OnReply = func(reply client.Reply) {
-		now := t.runner.getElapsed()
-		attemptCount++
-		if reply.Err != nil && attemptCount < t.maxAttemptCount {
-			attemptTime = max(attemptTime+retryInterval, now+2*retryTick)
-			t.scheduleRetry(submission, attemptTime)
-			return
-		}
-		if reply.Err == nil && reply.StatusCode != http.StatusCreated {
-			t.firstError.CompareAndSwap(nil, new(fmt.Errorf("a retry of a funded checkout got status %d: %s", reply.StatusCode, reply.Body)))
-		}
-		s.latency, s.retryDelay, s.isUnanswered = now-s.scheduledAt, attemptTime-s.scheduledAt, reply.Err != nil
-		l.add(s)
-		t.pendingCount.Add(-1)
-	}
 	t.pendingCount.Add(1)
-	submission.OnReply(*reply)
+	t.connections[s.node][rand.IntN(retryConnectionCount)].addCheckout(t, newRetriedCheckout(l, s, request))
 }
 
-// cloneCheckout copies a request whose memory the load reuses.
-func cloneCheckout(request *client.CheckoutRequest) client.CheckoutRequest {
-	lines := slices.Clone(request.Lines)
-	for i := range lines {
-		lines[i].SKU = strings.Clone(lines[i].SKU)
-	}
-	return client.CheckoutRequest{CustomerID: strings.Clone(request.CustomerID), IdempotencyKey: strings.Clone(request.IdempotencyKey), Lines: lines}
+func (t *retrier) finishCheckout(c *retriedCheckout, now time.Duration, isAnswered bool) {
+	c.isFinished, c.latency, c.isUnanswered = true, now-c.scheduledAt, !isAnswered
+	c.load.add(c.sample)
+	t.pendingCount.Add(-1)
 }
 
-func (t *retrier) scheduleRetry(submission *client.Submission, attemptTime time.Duration) {
-	t.retryCount.Add(1)
-	slot := &t.slots[int(attemptTime/retryTick)%retrySlotCount]
-	slot.Lock()
-	defer slot.Unlock()
-	slot.submissions = append(slot.submissions, submission)
-}
+func (t *retrier) recordError(err error) { t.firstError.CompareAndSwap(nil, &err) }
 
 func (t *retrier) waitForAnswers() error {
 	err := t.runner.waitUntil("every retried checkout is answered", func() error {
-		if count := t.pendingCount.Load(); count > 0 {
+		if count := t.pendingCount.Load(); count > 0 && t.firstError.Load() == nil {
 			return fmt.Errorf("%d are unanswered", count)
 		}
 		return nil

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -12,9 +13,7 @@ import (
 )
 
 const (
-	retriesFactor           = 3
 	retriesAttemptCount     = 6
-	minTimelyPercent        = 85
 	maxRecoveryAfterRetries = 2 * time.Second
 	// sustainedDuration includes checkpoints and merges.
 	sustainedDuration = 2 * time.Minute
@@ -75,17 +74,26 @@ func (r *runner) checkSustainedRate(rate float64) (isSustained bool, err error) 
 	return result.IsHeld && !options.Stop.Load(), r.acceptLoad(result)
 }
 
-func runRetries(r *runner) (err error) {
-	sustainedRate := r.options.Capacity
-	if sustainedRate == 0 {
-		r.narrate("measuring the rate that the nodes sustain on %d cores", r.options.OverloadCores)
-		if sustainedRate, err = r.measureSustainedRate(); err != nil {
-			return err
-		}
+func listRetriesCases() []testCase {
+	var sustainedRate float64 // The first case measures it for both.
+	newCase := func(name string, loadFactor, minTimelyPercent float64) testCase {
+		return testCase{name, func(r *runner) (err error) {
+			if sustainedRate = cmp.Or(sustainedRate, r.options.Capacity); sustainedRate == 0 {
+				r.narrate("measuring the rate that the nodes sustain on %d cores", r.options.OverloadCores)
+				if sustainedRate, err = r.measureSustainedRate(); err != nil {
+					return err
+				}
+			}
+			return r.runRetries(sustainedRate, loadFactor, minTimelyPercent)
+		}}
 	}
-	retries, initialTerms := r.startRetrier(retriesAttemptCount, true), r.sumTerms()
+	return []testCase{newCase("threefold", 3, 85), newCase("tenfold", 10, 70)}
+}
+
+func (r *runner) runRetries(sustainedRate, loadFactor, minTimelyPercent float64) error {
+	retries, initialTerms := r.newRetrier(retriesAttemptCount, true), r.sumTerms()
 	normal := retries.startLoad(normalLoadShare * sustainedRate)
-	excess := retries.startLoad((retriesFactor - normalLoadShare) * sustainedRate)
+	excess := retries.startLoad((loadFactor - normalLoadShare) * sustainedRate)
 	endedAt := excess.startedAt + overloadDuration
 	r.sleep(endedAt - r.getElapsed())
 	if err := runSteps(excess.waitForEnd, retries.waitForAnswers); err != nil {
@@ -99,11 +107,18 @@ func runRetries(r *runner) (err error) {
 		return err
 	}
 
-	isTimely := func(s sample) bool {
-		answeredAt := s.scheduledAt + s.latency
-		return answeredAt >= excess.startedAt && answeredAt < endedAt && !s.isUnanswered && s.latency-s.retryDelay <= retryInterval
+	var timelyCounts [overloadDuration / time.Second]float64
+	timelyCount := 0.0
+	for _, l := range []*load{normal, excess} {
+		for s := range l.selectSamples(func(s sample) bool { return !s.isUnanswered && s.latency-s.retryDelay <= retryInterval }) {
+			if elapsed := s.scheduledAt + s.latency - excess.startedAt; elapsed >= 0 && elapsed < overloadDuration {
+				weight := 1 / (1 + l.result.Options.Duplicates)
+				timelyCounts[elapsed/time.Second] += weight
+				timelyCount += weight
+			}
+		}
 	}
-	timelyCount := (normal.summarize(isTimely).count + excess.summarize(isTimely).count) / (1 + excess.result.Options.Duplicates)
+	r.narrate("timely commits in each second: %.0f", timelyCounts)
 	r.narrate("p99 of each second since the last retry: %.0f ms", normal.listP99s(lastRetryAt, observedUntil))
 	r.requireFigure("timely commits of the sustained rate", 100*timelyCount/overloadDuration.Seconds()/sustainedRate, "%", ">=", minTimelyPercent)
 	laterP99 := slices.Max(normal.listP99s(lastRetryAt+maxRecoveryAfterRetries, observedUntil))
@@ -112,6 +127,7 @@ func runRetries(r *runner) (err error) {
 	r.requireFigure("p99 of the generator's own delay", excess.result.SendDelay.P99, "ms", "<", maxWait)
 	r.addFigure("sustained rate", sustainedRate, "/s")
 	r.addFigure("retries", float64(retries.retryCount.Load()), "")
+	r.addFigure("retries that HTTP/2 held back", float64(retries.unsentCount.Load()), "")
 	r.addFigure("last retry after the overload", (lastRetryAt - endedAt).Seconds(), "s")
 	return errors.Join(r.acceptLoad(normal.result), r.acceptLoad(excess.result), r.waitUntilReady())
 }

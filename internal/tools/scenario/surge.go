@@ -30,7 +30,7 @@ func listOutageCases() (cases []testCase) {
 }
 
 func (r *runner) cutDatabases(duration time.Duration) error {
-	retries := r.startRetrier(math.MaxInt, r.options.Batch > 1)
+	retries := r.newRetrier(math.MaxInt, r.options.Batch > 1)
 	traffic := retries.startLoad(r.options.Rate)
 	paymentNodes, err := r.SelectNodes(r.ctx, "database:payment")
 	if err != nil {
