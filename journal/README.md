@@ -69,6 +69,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [One admission mechanism](decisions/overload/admission.md)
 - [The backlog after a failure at peak](decisions/overload/backlog-after-failure.md)
+- [One control loop at the gateway](decisions/overload/control-loop.md)
 - [Load shedding](decisions/overload/overload.md)
 
 ### decisions/performance
@@ -365,6 +366,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)

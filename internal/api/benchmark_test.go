@@ -227,3 +227,11 @@ func BenchmarkBatchOf100(b *testing.B) {
 
 // futureArrival replaces the arrival time that a blocked Loop cannot provide, so that no request needs a probe.
 var futureArrival = time.Now().Add(24 * time.Hour)
+
+func BenchmarkHTTP2ShedLiteralCheckouts(b *testing.B) {
+	benchmarkRequests(b, checkoutsPerRead, `"overloaded"`, func(p *requestPath) func() {
+		p.backend.isOverloaded.Store(true)
+		p.isLiteral = true
+		return p.prepareHTTP2(b)
+	})
+}

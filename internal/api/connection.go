@@ -12,7 +12,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
-	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -33,7 +32,6 @@ var defaultTimeouts = timeouts{idle: 10 * time.Minute, read: 10 * time.Second, t
 
 // connection joins a socket to a protocol.Session. It is the eventloop.Handler of one and the protocol.Handler of the other.
 type connection struct {
-	backlog    admission.InputBacklog
 	worker     *worker
 	socket     *eventloop.Socket
 	element    *list.Element
@@ -64,6 +62,12 @@ type connection struct {
 	// throttledReadSize is that of the read after which a readThrottle paused the connection.
 	throttledReadSize int
 
+	// lateSince is for worker.backlog, and isReadShed its verdict on the last read.
+	lateSince  time.Time
+	isReadShed bool
+	// hasShed means that a write of the last read was shed, which makes it worth testing the others before their heads are routed.
+	hasShed bool
+
 	isAuthenticated, isUpdateScheduled, isThrottled bool
 	hasTLS                                          bool
 	hasEnded, isLingering, isClosed                 bool
@@ -93,9 +97,9 @@ func (c *connection) HandleInput(data []byte) {
 		c.worker.discards.countRead(c, len(data), now)
 		return
 	}
-	c.worker.uploads.countRead(c, len(data), now)
-	const fullReadSize = 224 << 10 // The least plaintext of a read that has filled the Loop's buffer of 256 KiB.
-	c.backlog.ObserveRead(now, len(data) >= fullReadSize)
+	w := c.worker
+	shedCount := w.shedCount
+	c.isReadShed, c.hasShed = w.backlog.ShedRead(now, c.conn.GetEarliestArrival(), len(data), &c.lateSince), false
 	if c.session == nil {
 		data = c.selectProtocol(data)
 	}
@@ -108,6 +112,14 @@ func (c *connection) HandleInput(data []byte) {
 		c.session.Receive(now, data)
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())
+	}
+	if w.shedCount == shedCount {
+		w.uploads.countRead(c, len(data), now)
+	} else {
+		w.refusals.countRead(c, len(data), now)
+	}
+	if len(w.submissions) >= maxStartedCount {
+		w.loop.SuspendInput()
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	maxUnprobedAge = 500 * time.Millisecond
 	// acknowledgmentPollInterval is needed because a TCP acknowledgment causes no event.
 	acknowledgmentPollInterval = time.Millisecond
+	// checkIntervalPerWrite keeps the checks of a backlog from taking the time that would drain it.
+	checkIntervalPerWrite = time.Microsecond
 )
 
 // delayedWrite has a complete body, and starts once its client has proved to wait.
@@ -69,6 +71,10 @@ func (d delayedWrite) checkProbe(now time.Time) (probe protocol.ProbeState, isAb
 
 // runDelayedWrites returns when it must run again, or zero if input and the worker's sweeps suffice.
 func (w *worker) runDelayedWrites(now time.Time) (pollAt time.Time) {
+	if len(w.delayedWrites) > 0 && now.Before(w.delayedWritesDueAt) {
+		return w.delayedWritesDueAt
+	}
+	w.delayedWritesDueAt = now.Add(time.Duration(len(w.delayedWrites)) * checkIntervalPerWrite)
 	w.delayedWrites = slices.DeleteFunc(w.delayedWrites, func(d delayedWrite) bool {
 		switch probe, isAbandoned := d.checkProbe(now); {
 		case isAbandoned:

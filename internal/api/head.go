@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 	"time"
 
@@ -88,11 +89,12 @@ const largeRequestBytes = 1 << 20
 
 // shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after the preceding ones.
 func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed bool) {
+	e.FollowsBacklog = e.worker.backlog.IsOverloaded(e.startedAt)
 	switch backend := e.server.backend; {
 	case e.route.class == write:
-		group := e.server.getLayout().FindGroup(layout.Order, e.slot)
-		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.gatewayIndex, admission.Write, group, *e.worker.unsubmitted.findGroup(group))
-		e.connection.backlog.ObserveWrite(isShed)
+		if isShed = e.connection.isReadShed || e.worker.isSheddingWrites(e.slot); isShed {
+			e.connection.hasShed = true
+		}
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
 		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingBatchWork)
 	case e.route.class == bulkWrite:
@@ -105,12 +107,24 @@ func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed b
 	return isShed
 }
 
-// ShedRequest implements protocol.Shedder. It counts each keyed write as a checkout, which nearly all are.
-func (c *connection) ShedRequest(head *protocol.Head) *protocol.Response {
-	if !c.backlog.IsShedding() || head.IdempotencyKey.Count == 0 || string(head.Method) != http.MethodPost {
-		return nil
-	}
+func (w *worker) isSheddingWrites(slot layout.Slot) bool {
+	group := w.server.getLayout().FindGroup(layout.Order, slot)
+	return w.server.backend.IsShedding(w.gatewayIndex, admission.Write, group, *w.unsubmitted.findGroup(group))
+}
+
+// ShedWrite implements protocol.Shedder. It counts each keyed write as a checkout, which nearly all are.
+func (c *connection) ShedWrite(target []byte) *protocol.Response {
 	w := c.worker
+	if !c.isReadShed {
+		if !c.hasShed {
+			return nil
+		}
+		rest, isCustomer := bytes.CutPrefix(target, []byte("/v1/customers/"))
+		customer := rest[:max(bytes.IndexByte(rest, '/'), 0)]
+		if !isCustomer || bytes.IndexByte(customer, '%') >= 0 || !w.isSheddingWrites(layout.HashSlot(customer)) {
+			return nil
+		}
+	}
 	if w.shedCount == 0 {
 		e := exchange{}
 		e.failCode(schema.Overloaded)

@@ -73,7 +73,7 @@ func TestShedRequestsAreAnsweredAndCounted(t *testing.T) {
 	p.prepareHTTP2(t)
 	p.expectResponses(t, checkoutsPerRead, `"overloaded"`)
 	server := p.connection.worker.server
-	expectEqual(t, "the rest of the read is shed", true, p.connection.backlog.IsShedding())
+	expectEqual(t, "the rest of the read is shed", true, p.connection.hasShed)
 	expectEqual(t, "shed checkouts", checkoutsPerRead, server.checkoutMetrics.Outcomes[schema.Overloaded].Load())
 	expectEqual(t, "arrivals", checkoutsPerRead, server.metrics.CheckoutArrivals.Load())
 }

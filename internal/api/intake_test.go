@@ -53,7 +53,7 @@ func TestFloodedGatewayLeavesBatchesUndecoded(t *testing.T) {
 
 func TestReadThrottleResumesAtItsRateAfterLongIteration(t *testing.T) {
 	const readSize = largeRequestBytes / 8
-	throttle, now := readThrottle{bytesPerSecond: readSize}, time.Unix(1000, 0)
+	throttle, now := readThrottle{bytesPerSecond: readSize, burstBytes: largeRequestBytes}, time.Unix(1000, 0)
 	for range 8 + 20 {
 		throttle.countRead(&connection{}, readSize, now)
 	}

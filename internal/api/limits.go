@@ -27,19 +27,25 @@ const (
 	uploadBytesPerSecond  = 200 << 20
 	discardBytesPerSecond = 25 << 20
 	largeReadSize         = 32 << 10
+	// refusalBytesPerSecond is about a million shed checkouts, which take a quarter of a core.
+	refusalBytesPerSecond = 200 << 20
+	// maxStartedCount bounds the requests that a Loop decodes in one iteration, apart from the rest of a read.
+	maxStartedCount = 1024
 )
 
 // loopLimits is what a worker needs to keep some clients from taking the memory or the time of the others.
 type loopLimits struct {
 	authenticatedMemory, anonymousMemory heldMemory
 	inlineBatchBytes                     int
-	uploads, discards                    readThrottle
+	uploads, discards, refusals          readThrottle
 	discardsCheckedAt                    time.Time
 }
 
 // readThrottle is a token bucket for large reads. Without tokens, connections are paused and resume at the same rate.
 type readThrottle struct {
-	bytesPerSecond int
+	bytesPerSecond, burstBytes int
+	// resumesNewest keeps some connections current, and leaves the others unread. With equal shares, all would be late.
+	resumesNewest bool
 	// emptyUntil is when the bucket has tokens again.
 	emptyUntil, resumeAt time.Time
 	paused               []*connection
@@ -49,7 +55,7 @@ func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
 	if size < largeReadSize {
 		return
 	}
-	debt := max(t.emptyUntil.Sub(now), -t.getDuration(largeRequestBytes)) + t.getDuration(size)
+	debt := max(t.emptyUntil.Sub(now), -t.getDuration(t.burstBytes)) + t.getDuration(size)
 	t.emptyUntil = now.Add(debt)
 	if debt > 0 && !c.isThrottled {
 		c.isThrottled, t.paused = true, append(t.paused, c)
@@ -62,9 +68,12 @@ func (t *readThrottle) getDuration(size int) time.Duration {
 	return time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 }
 
-func (t *readThrottle) takeFirst() *connection {
-	c := t.paused[0]
-	t.paused[0], t.paused = nil, t.paused[1:]
+func (t *readThrottle) takeNext() (c *connection) {
+	if last := len(t.paused) - 1; t.resumesNewest {
+		c, t.paused[last], t.paused = t.paused[last], nil, t.paused[:last]
+	} else {
+		c, t.paused[0], t.paused = t.paused[0], nil, t.paused[1:]
+	}
 	return c
 }
 
@@ -79,7 +88,7 @@ func (t *readThrottle) resumeNext(now time.Time) time.Time {
 	// A long iteration resumes several, or the last would wait beyond its client's timeout.
 	t.resumeAt = message.GetLater(t.resumeAt, t.emptyUntil)
 	for len(t.paused) > 0 && !now.Before(t.resumeAt) {
-		c := t.takeFirst()
+		c := t.takeNext()
 		c.isThrottled, t.resumeAt = false, t.resumeAt.Add(t.getDuration(c.throttledReadSize))
 		c.scheduleStateUpdate()
 	}
@@ -102,7 +111,7 @@ func (w *worker) closeExcessDiscards(now time.Time) {
 		}
 	}
 	for ; excessCount > 0 && now.Sub(t.paused[0].activeAt) > minLingerDuration; excessCount-- {
-		t.takeFirst().close()
+		t.takeNext().close()
 	}
 }
 

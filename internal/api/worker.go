@@ -50,6 +50,9 @@ type worker struct {
 	// waitingBatches are not yet decoded.
 	waitingBatches []*pendingRequest
 	delayedWrites  []delayedWrite
+	// delayedWritesDueAt is the earliest time of their next check.
+	delayedWritesDueAt time.Time
+	backlog            admission.InputBacklog
 	// unstartedWork estimates the batches that are being decoded, or wait in the gateway's mailbox.
 	unstartedWork admission.Work
 	// shedCount requests have got shedResponse since the last flush.
@@ -89,7 +92,9 @@ func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker 
 	w.exchange.server, w.updateFunction = s, w.updateConnections
 	w.authenticatedMemory.nodeLimit, w.anonymousMemory.nodeLimit = maxHeldBytes, maxAnonymousBytes
 	w.metrics = s.metrics.NewBuffer()
-	w.uploads.bytesPerSecond, w.discards.bytesPerSecond = uploadBytesPerSecond, discardBytesPerSecond
+	w.uploads = readThrottle{bytesPerSecond: uploadBytesPerSecond, burstBytes: largeRequestBytes}
+	w.discards = readThrottle{bytesPerSecond: discardBytesPerSecond, burstBytes: largeRequestBytes}
+	w.refusals = readThrottle{bytesPerSecond: refusalBytesPerSecond, burstBytes: refusalBytesPerSecond / 10, resumesNewest: true}
 	return w
 }
 
@@ -128,7 +133,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	w.metrics.Publish()
 	w.inlineBatchBytes = 0
 	w.closeExcessDiscards(now)
-	resumeAt := message.GetEarlier(w.uploads.resumeNext(now), w.discards.resumeNext(now))
+	resumeAt := message.GetEarlier(message.GetEarlier(w.uploads.resumeNext(now), w.discards.resumeNext(now)), w.refusals.resumeNext(now))
 	if len(w.scheduled) > 0 {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)

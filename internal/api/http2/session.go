@@ -43,8 +43,8 @@ type Session struct {
 	handler protocol.Handler
 	output  protocol.Output
 	// shedder is handler, or nil.
-	shedder   protocol.Shedder
-	shedBlock shedBlock
+	shedder      protocol.Shedder
+	shedResponse shedResponse
 	// now is the time of the current or last call of Receive.
 	now time.Time
 
@@ -101,14 +101,16 @@ func (p *Pool) NewSession(handler protocol.Handler, output protocol.Output) *Ses
 
 // Receive implements protocol.Session.
 func (s *Session) Receive(now time.Time, data []byte) {
-	s.now, s.shedBlock.encoded = now, s.shedBlock.encoded[:0]
+	s.now, s.shedResponse.frames = now, s.shedResponse.frames[:0]
 	s.isInReceive, s.probeNumberAtReceive = true, s.sentProbeNumber
 	for len(data) > 0 && !s.isFinished {
 		size, err := s.consume(data)
 		if err != nil {
 			s.failConnection(err)
 		}
-		data = data[size:]
+		if data = data[size:]; len(s.shedResponse.frames) > 0 && !s.isFinished {
+			data = s.shedFollowingRequests(data)
+		}
 	}
 	s.isInReceive = false
 	if isPartial := !s.hasSettings || len(s.partialFrame) > 0 || s.partialHeaders.streamID != 0; isPartial && s.partialSince.IsZero() {

@@ -10,11 +10,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol/protocoltest"
 )
 
-// keyShedder sheds every request that has an idempotency key.
+// keyShedder sheds every write but those to /admitted.
 type keyShedder struct{ shedCount int }
 
-func (s *keyShedder) ShedRequest(head *protocol.Head) *protocol.Response {
-	if head.IdempotencyKey.Count == 0 {
+func (s *keyShedder) ShedWrite(target []byte) *protocol.Response {
+	if string(target) == "/admitted" {
 		return nil
 	}
 	s.shedCount++
@@ -55,4 +55,41 @@ func TestMalformedRequestIsResetWhileOthersAreShed(t *testing.T) {
 	f.shedder = new(keyShedder)
 	f.sendRequest(1, "POST /", "idempotency-key", "k", "content-length", "2", "content-length", "2000000")
 	f.expectFrames("1: PROTOCOL_ERROR")
+}
+
+// encodeLiteralWrite encodes a request as the Go client does.
+func encodeLiteralWrite(method byte, path string) []byte {
+	return []byte(string([]byte{method, 0x86, 0x04, byte(len(path))}) + path + "\x00\x0fidempotency-key\x01k\x0f\x0d\x012")
+}
+
+func TestRunOfShedWritesSparesOtherRequests(t *testing.T) {
+	const post, get = 0x83, 0x82
+	f := newFixture(t)
+	f.shedder = new(keyShedder)
+	for i, block := range [][]byte{
+		encodeLiteralWrite(post, "/"), encodeLiteralWrite(post, "/"), encodeLiteralWrite(get, "/"),
+		encodeLiteralWrite(post, "/"), encodeLiteralWrite(post, "/admitted"), encodeLiteralWrite(post, "/"),
+	} {
+		id := uint32(2*i + 1)
+		f.requireNoError(f.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true}))
+		f.sendData(id, true, "{}")
+	}
+	f.expectFrames("1: 429; 1: shed.; 3: 429; 3: shed.; 5: 200; 5: GET /? k {}.; 7: 429; 7: shed.; 9: 200; 9: POST /admitted? k {}.; 11: 429; 11: shed.")
+}
+
+// A block that the scan accepts must leave the table unchanged, or skipping it would corrupt the later ones.
+func FuzzFindWriteTarget(f *testing.F) {
+	f.Add(encodeLiteralWrite(0x83, "/v1/customers/c/checkouts"))
+	f.Add(append(encodeLiteralWrite(0x83, "/"), "\x40\x01a\x01b"...))
+	f.Add(append(encodeLiteralWrite(0x83, "/"), "\x0f\x7f"...))
+	f.Fuzz(func(t *testing.T, block []byte) {
+		decoder := headerDecoder{maxSize: defaultTableSize}
+		if decoder.findWriteTarget(block) == nil {
+			return
+		}
+		for reader := (blockReader{rest: block}); len(reader.rest) > 0; {
+			decoder.readField(&reader, new(field))
+		}
+		protocoltest.ExpectEqual(t, "entries", 0, len(decoder.entries))
+	})
 }

@@ -47,9 +47,9 @@ type Handler interface {
 
 // Shedder is a Handler that can refuse a multiplexed request at a fraction of the cost of starting it.
 type Shedder interface {
-	// ShedRequest returns nil for a request that must start. head is not validated, and has no Path. All responses during one
-	// Session.Receive are equal, and have a short body.
-	ShedRequest(head *Head) *Response
+	// ShedWrite takes the unvalidated target of a POST with an idempotency key, and returns nil if that must start. All
+	// responses during one Session.Receive are equal, and have a short body.
+	ShedWrite(target []byte) *Response
 }
 
 // Receiver gets the events of one request until its response.

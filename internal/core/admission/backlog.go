@@ -3,61 +3,35 @@ package admission
 import "time"
 
 const (
-	// clientTimeout is when a storefront gives up an attempt.
-	clientTimeout = 500 * time.Millisecond
-	// maxBacklogDuration leaves the other half for the answer.
-	maxBacklogDuration = clientTimeout / 2
-	// sampleCount consecutive refusals are unlikely while some of a connection's groups accept writes.
-	sampleCount = 32
-	// lateReadPeriod late reads admit their writes together. A few writes from each would cost every replica a round.
-	lateReadPeriod = 8
+	// ClientTimeout is when a storefront gives up an attempt.
+	ClientTimeout = 500 * time.Millisecond
+	// MaxLateDuration is how long all that leaves a queue may be late before that counts as an overload, as in CoDel.
+	MaxLateDuration = ClientTimeout / 2
+	// minBacklogBytes is about a hundred checkouts. Refusing fewer would not shorten anybody's wait.
+	minBacklogBytes = 16 << 10
 )
 
-// InputBacklog decides when the remaining writes of one read from a connection are shed without being examined.
-//
-// That is so once many in a row were shed, because retries without a budget can outnumber what a node can route and
-// refuse. It is also so if the event loop cannot keep up with the connection. That queue is in a socket, where no leader
-// sees it, and serving it in order would serve only requests whose clients have given up.
-type InputBacklog struct {
-	since time.Time
-	// lateReadCount counts the consecutive late reads, and is 0 if the last one was timely.
-	lateReadCount int
-	// allowedCount more writes of a late read may pass.
-	allowedCount int
-	// runLength counts the last writes of this read that were shed.
-	runLength int
-}
+// InputBacklog sheds the writes that an event loop cannot keep up with. That queue is in its sockets, where no leader
+// sees it, and serving it in order would serve only requests whose clients have given up. A refusal is so much
+// cheaper that the loop soon reaches the recent ones.
+type InputBacklog struct{ overloadedUntil time.Time }
 
-// ObserveRead takes whether a read has left input behind.
-func (b *InputBacklog) ObserveRead(now time.Time, hasMoreInput bool) {
-	if !hasMoreInput {
-		b.since = time.Time{}
-	} else if b.since.IsZero() {
-		b.since = now
-	}
-	b.lateReadCount++
-	b.allowedCount, b.runLength = 0, 0
+// ShedRead is the verdict on a read of size bytes, which may have been in the socket since arrivedAt. lateSince belongs
+// to the connection.
+func (b *InputBacklog) ShedRead(now, arrivedAt time.Time, size int, lateSince *time.Time) bool {
 	switch {
-	case !hasMoreInput || now.Sub(b.since) < maxBacklogDuration:
-		b.lateReadCount = 0
-	case b.lateReadCount == 1:
-		b.allowedCount = sampleCount
-	case b.lateReadCount%lateReadPeriod == 0:
-		b.allowedCount = lateReadPeriod * sampleCount
+	case size < minBacklogBytes || now.Sub(arrivedAt) < serviceTime:
+		*lateSince = time.Time{}
+		return false
+	case lateSince.IsZero():
+		*lateSince = now
 	}
+	if !b.IsOverloaded(now) && now.Sub(*lateSince) < MaxLateDuration { // The backlog of a pause is gone sooner.
+		return false
+	}
+	b.overloadedUntil = now.Add(overloadMemory)
+	return true
 }
 
-// ObserveWrite takes the gateway's verdict on a write that was examined.
-func (b *InputBacklog) ObserveWrite(isShed bool) {
-	b.allowedCount--
-	if isShed {
-		b.runLength++
-	} else {
-		b.runLength = 0
-	}
-}
-
-// IsShedding reports whether the remaining writes of the last read must be refused.
-func (b *InputBacklog) IsShedding() bool {
-	return b.runLength >= sampleCount || b.lateReadCount > 0 && b.allowedCount <= 0
-}
+// IsOverloaded reports whether a read was shed within the last overloadMemory.
+func (b *InputBacklog) IsOverloaded(now time.Time) bool { return now.Before(b.overloadedUntil) }

@@ -10,33 +10,33 @@ const (
 	maxPendingWork = 2 * maxQueuedWork
 	// minCredit is a few checkouts, because a leader can have a thousand gateways.
 	minCredit Work = 2 << 10
-	// minCongestingWork is about 64 checkouts. Fewer do not cause their own timeouts, so refusing them helps nobody.
-	minCongestingWork = 4 * minCredit
 	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
 	minFloodWork = 8 * minWindow
-	// maxStalledWork is more than 6,000 checkouts of three lines and their duplicates.
-	maxStalledWork = 2 * minFloodWork
 	// intakeRatio is the work that a flooded gateway decodes for each answered unit. The leader's queue still grows, and
 	// shows the overload within its three intervals.
 	intakeRatio = 3
-	// maxTimelyLatency leaves room for the latency that another round trip of growth adds.
-	maxTimelyLatency = serviceTime * 3 / 2
+	// In one round trip, answers can halve the limit or double it.
+	minGain, maxGain = -0.5, 1
 )
 
-// Credit limits the unanswered work of one gateway. When a leader sheds a request, the limit becomes what that leader has
-// accepted, and each answer then raises it. No latency lowers it, because a starved node could meet no target.
+// Credit limits the unanswered work of one gateway. An overload elsewhere turns the limit on. It then follows the latency of
+// the answers, as the window of FAST TCP does, until the demand has stayed below it for overloadMemory.
+//
+// Latency alone never turns it on, because a stall, a distant leader and a contended row have that too.
 type Credit struct {
 	pendingWork Work
-	// limit applies until limitedUntil.
-	limit        Work
-	limitedUntil time.Time
-	// isLimitedByTimeout means that only answers within maxTimelyLatency raise limit.
-	isLimitedByTimeout bool
+	// limit is 0, or applies from limitedAt until limitedUntil. Earlier requests do not change it.
+	limit                   Work
+	limitedAt, limitedUntil time.Time
+	// isBinding means that pendingWork has reached limit since the last renewal of limitedUntil.
+	isBinding bool
+	// isIneffective means that the last answer under the limit was too late for a storefront. Such a limit is not renewed.
+	isIneffective bool
 	// The next request is refused if it arrives before skipUntil.
 	skipUntil time.Time
 	// intakeWork is what the answers allow beyond minFloodWork.
 	intakeWork Work
-	// answered has the time constant maxTimelyLatency. So much pending work is answered in time, whatever timed out before it.
+	// answered has the time constant serviceTime, and is the first limit.
 	answered recentWork
 	// usedWork is maxPendingWork less the work that may still be sent.
 	usedWork atomic.Int64
@@ -61,51 +61,80 @@ func (c *Credit) ShedRequest(now time.Time) bool {
 }
 
 // Take counts a request that is sent.
-func (c *Credit) Take(now time.Time, work Work) {
+func (c *Credit) Take(work Work) {
 	c.pendingWork += work
 	c.intakeWork = max(c.intakeWork-work, -MaxBatchWork) // Any surplus admits a whole batch.
-	c.limit = max(c.limit, c.pendingWork)                // A batch is admitted as a whole.
-	c.publishState(now)
+	c.isBinding = c.isBinding || c.pendingWork >= c.limit
+	c.publishState()
 }
 
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
 func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered bool) {
 	c.pendingWork -= work
-	c.answered.advance(now, maxTimelyLatency)
 	if isAnswered {
+		c.answered.advance(now, serviceTime)
 		c.answered.add(work)
 		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
 	}
-	if isAnswered && now.Before(c.limitedUntil) && (!c.isLimitedByTimeout || age < maxTimelyLatency) {
-		// As in TCP, the growth per round trip is exponential and then linear. An overloaded leader has to shed it.
-		c.limit = min(c.limit+work*min(c.limit/2, minWindow)/c.limit, maxPendingWork)
+	if c.isFeedback(now, age) {
+		c.adjustLimit(work, age, isAnswered)
 	}
-	c.publishState(now)
+	if c.isBinding && !c.isIneffective && c.limit > 0 {
+		c.limitedUntil, c.isBinding = now.Add(overloadMemory), false
+	}
+	c.publishState()
 }
 
-// Limit follows the Return of a request that a leader has shed.
-func (c *Credit) Limit(now time.Time) {
-	c.limit, c.limitedUntil, c.isLimitedByTimeout = max(c.pendingWork, minCredit), now.Add(overloadMemory), false
-	if c.pendingWork < minCredit { // The limit cannot restrain so small a demand, of which a leader may have a thousand.
-		c.skipUntil = now.Add(clientTimeout)
-	}
-	c.publishState(now)
+// isFeedback reports whether a request of that age was sent under the current limit.
+func (c *Credit) isFeedback(now time.Time, age time.Duration) bool {
+	return c.limit > 0 && age <= now.Sub(c.limitedAt)
 }
 
-// ObserveTimeout follows the Return of a request whose client gave up after age. Starved leaders shed too late or not at
-// all, since their queue is elsewhere. Answers that came too late meanwhile, or a flood, tell that from an outage.
-func (c *Credit) ObserveTimeout(now time.Time, age time.Duration, hadLateAnswer bool) {
-	if age >= clientTimeout*4/5 && (hadLateAnswer && c.pendingWork >= minCongestingWork || c.pendingWork >= maxStalledWork || now.Before(c.limitedUntil)) {
-		c.Limit(now)
-		c.isLimitedByTimeout = true
+func (c *Credit) adjustLimit(work Work, age time.Duration, isAnswered bool) {
+	// A small limit tolerates up to three times the latency, since a starved node is slow at any load.
+	target := float64(serviceTime) * min(max(overloadFactor*float64(minWindow)/float64(c.limit), 1), overloadFactor)
+	gain := min(max(target/float64(age+1)-1, minGain), maxGain)
+	if isAnswered {
+		c.isIneffective = age >= ClientTimeout
+	} else {
+		gain = -1
+	}
+	if gain < 0 || 2*(c.pendingWork+work) >= c.limit { // A limit that is not used must not grow.
+		c.limit = min(max(c.limit+Work(gain*float64(work)), minCredit), maxPendingWork)
 	}
 }
 
-func (c *Credit) publishState(now time.Time) {
+// Limit turns the limit on, or renews it. If it is new, the caller calls ExpireLimit until that returns zero.
+// isRefusal means that a leader has shed a request, and so has room for the pending ones.
+func (c *Credit) Limit(now time.Time, isRefusal bool) (isNew bool) {
+	if isNew = c.limit == 0; isNew {
+		c.answered.advance(now, serviceTime)
+		c.limit, c.limitedAt, c.isIneffective = max(c.answered.get(), minCredit), now, false
+		if isRefusal {
+			c.limit = max(c.limit, min(c.pendingWork, minWindow))
+		}
+	}
+	if isRefusal && c.pendingWork < minCredit { // The limit cannot restrain so small a demand, of which a leader may have a thousand.
+		c.skipUntil = now.Add(ClientTimeout)
+	}
+	c.limitedUntil = now.Add(overloadMemory)
+	c.publishState()
+	return isNew
+}
+
+// ExpireLimit returns the end of the limit, or the zero time once it has ended.
+func (c *Credit) ExpireLimit(now time.Time) time.Time {
+	if !now.Before(c.limitedUntil) {
+		c.limit, c.limitedUntil = 0, time.Time{}
+		c.publishState()
+	}
+	return c.limitedUntil
+}
+
+func (c *Credit) publishState() {
 	usedWork := c.pendingWork
-	// Nothing would lift the limit of an idle Credit.
-	if c.pendingWork > 0 && now.Before(c.limitedUntil) {
-		usedWork += maxPendingWork - min(max(c.limit, c.answered.get()), maxPendingWork)
+	if c.limit > 0 {
+		usedWork += maxPendingWork - c.limit
 	}
 	c.usedWork.Store(int64(usedWork))
 }

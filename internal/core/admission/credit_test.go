@@ -8,16 +8,16 @@ import (
 func TestIdleCreditShedsOneRequestSoonAfterLimit(t *testing.T) {
 	var credit Credit
 	now := time.Unix(1000, 0)
-	credit.Limit(now)
+	credit.Limit(now, true)
 	if !credit.ShedRequest(now) {
 		t.Error("the first request is not shed")
 	}
 	if credit.ShedRequest(now) {
 		t.Error("the second request is shed")
 	}
-	credit.Limit(now)
-	if credit.ShedRequest(now.Add(clientTimeout)) {
-		t.Errorf("a request after %v is shed", clientTimeout)
+	credit.Limit(now, true)
+	if credit.ShedRequest(now.Add(ClientTimeout)) {
+		t.Errorf("a request after %v is shed", ClientTimeout)
 	}
 }
 
@@ -27,7 +27,7 @@ func TestFloodedCreditAdmitsBatchesInProportionToAnswers(t *testing.T) {
 	now := time.Unix(1000, 0)
 	admitBatches := func() (work Work) {
 		for ; !credit.IsFlooded(0); work += batchWork {
-			credit.Take(now, batchWork)
+			credit.Take(batchWork)
 		}
 		return work
 	}
@@ -44,27 +44,50 @@ func TestFloodedCreditAdmitsBatchesInProportionToAnswers(t *testing.T) {
 	}
 }
 
-func TestOnlyTimelyAnswersRaiseLimitAfterTimeout(t *testing.T) {
-	for latency, isExpected := range map[time.Duration]bool{maxTimelyLatency / 2: false, clientTimeout / 2: true} {
+func TestIdleCreditKeepsItsLimitUntilItExpires(t *testing.T) {
+	var credit Credit
+	now := time.Unix(1000, 0)
+	credit.Limit(now, false)
+	if credit.IsExhausted(0) || !credit.IsExhausted(minCredit) {
+		t.Errorf("without pending work, the limit is not %d", minCredit)
+	}
+	if end := credit.ExpireLimit(now.Add(overloadMemory)); !end.IsZero() || credit.IsExhausted(minFloodWork) {
+		t.Errorf("the limit lasts until %v", end)
+	}
+}
+
+// runSaturatedCredit offers unlimited work to a server with a base latency and a capacity per second, and returns the last latency.
+func runSaturatedCredit(credit *Credit, baseLatency time.Duration, capacity Work) (latency time.Duration) {
+	const work = 128
+	now := time.Unix(1000, 0)
+	credit.Limit(now, false)
+	for end := now.Add(20 * time.Second); now.Before(end) && !credit.ExpireLimit(now).IsZero(); {
+		for !credit.IsExhausted(0) {
+			credit.Take(work)
+		}
+		latency = max(baseLatency, time.Second*time.Duration(credit.pendingWork)/time.Duration(capacity))
+		now = now.Add(latency * work / time.Duration(credit.pendingWork))
+		credit.Return(now, work, latency, true)
+	}
+	return latency
+}
+
+func TestLimitSettlesAtTargetLatency(t *testing.T) {
+	for _, test := range []struct {
+		baseLatency, expectedLatency time.Duration
+		capacity                     Work
+	}{{10 * time.Millisecond, serviceTime, 8 << 20}, {2 * serviceTime, overloadFactor * serviceTime, 256 << 10}} {
 		var credit Credit
-		now := time.Unix(1000, 0)
-		credit.Take(now, minWindow)
-		credit.ObserveTimeout(now, clientTimeout, true)
-		credit.Return(now, minCredit, latency, true)
-		if credit.IsExhausted(minCredit) != isExpected {
-			t.Errorf("after an answer within %v IsExhausted is not %v", latency, isExpected)
+		latency := runSaturatedCredit(&credit, test.baseLatency, test.capacity)
+		if (latency-test.expectedLatency).Abs() > test.expectedLatency/10 || credit.limit == 0 {
+			t.Errorf("%+v: the latency is %v with the limit %d", test, latency, credit.limit)
 		}
 	}
 }
 
-func TestTimeoutsOfFewShoppersShedNothing(t *testing.T) {
-	for pendingWork, isExpected := range map[Work]bool{minCredit / 2: false, 2 * minCredit: false, 4 * minCredit: true} {
-		var credit Credit
-		now := time.Unix(1000, 0)
-		credit.Take(now, pendingWork)
-		credit.ObserveTimeout(now, clientTimeout, true)
-		if credit.ShedRequest(now) != isExpected {
-			t.Errorf("with a pending work of %d, ShedRequest is not %v", pendingWork, isExpected)
-		}
+func TestLimitWithoutTimelyAnswersEnds(t *testing.T) {
+	var credit Credit
+	if runSaturatedCredit(&credit, ClientTimeout+serviceTime, 8<<20); credit.limit != 0 {
+		t.Errorf("the limit is %d, expected none", credit.limit)
 	}
 }

@@ -22,6 +22,8 @@ type overloadDetector struct {
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	growingCount    int
 	overloadedUntil time.Time
+	// Until retriesEndAt, a queue can grow from the attempts that timed out in a stall or at the previous leader.
+	retriesEndAt time.Time
 	// busyAt is when a request last waited or was shed.
 	busyAt time.Time
 }
@@ -55,7 +57,10 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	} else {
 		d.growingCount = 0
 	}
-	if d.growingCount >= overloadIntervalCount && expectedWait > overloadFactor*queueTime {
+	if elapsed >= ClientTimeout {
+		d.retriesEndAt = now.Add(2 * ClientTimeout)
+	}
+	if d.growingCount >= overloadIntervalCount && !now.Before(d.retriesEndAt) && expectedWait > overloadFactor*queueTime {
 		d.markOverloaded(now)
 	}
 	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0

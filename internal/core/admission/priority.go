@@ -36,7 +36,7 @@ const (
 var delays = [PriorityCount]struct{ serviceTime, queueTime time.Duration }{
 	Read:  {serviceTime, serviceTime},
 	Write: {serviceTime, serviceTime},
-	Bulk:  {2 * time.Millisecond, clientTimeout},
+	Bulk:  {2 * time.Millisecond, ClientTimeout},
 }
 
 // Work is the cost of requests: their encoded bytes, which follow the number of lines or rows, plus the constants below.

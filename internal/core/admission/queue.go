@@ -17,7 +17,7 @@ const (
 	maxStepWork = minWindow / 2
 	// A request that has waited for maxTimelyWait starts only while no later one waits. Its client is about to give up,
 	// and serving such requests in order would make all that follow them as late.
-	maxTimelyWait = clientTimeout - 2*serviceTime
+	maxTimelyWait = ClientTimeout - 2*serviceTime
 	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s and its backlog.
 	MaxStallDuration = 2500 * time.Millisecond
 )
@@ -195,6 +195,11 @@ func (l *lane[T]) takeItem(items *fifo[queuedItem[T]]) queuedItem[T] {
 	item := items.pop()
 	l.queuedWork -= item.work
 	return item
+}
+
+// HasOverdue reports whether later requests are passing earlier ones.
+func (q *Queue[T]) HasOverdue() bool {
+	return !q.lanes[Read].overdue.isEmpty() || !q.lanes[Write].overdue.isEmpty()
 }
 
 // All yields the waiting requests.

@@ -13,7 +13,7 @@ const (
 	// minOverloadedWindow restarts a group that has completed nothing.
 	minOverloadedWindow = minWindow / 8
 	// A request stops counting after one to two rotationIntervals. By then it waits for something other than capacity.
-	rotationInterval = clientTimeout
+	rotationInterval = ClientTimeout
 	// maxSuspendedWork bounds the memory of the requests that wait outside the window.
 	maxSuspendedWork = maxQueuedWork / 4
 )

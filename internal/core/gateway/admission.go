@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -38,15 +41,37 @@ func (g *Gateway) getCreditToLimit(p *pendingCall) *admission.Credit {
 	return g.getCredit(p.priority, p.group)
 }
 
+func (g *Gateway) limitCredit(credit *admission.Credit, isRefusal bool) {
+	if isNew := credit.Limit(g.clock, isRefusal); isNew {
+		g.limitedCredits = append(g.limitedCredits, credit)
+	}
+}
+
+// expireLimits returns when the next limit can end, or the zero time.
+func (g *Gateway) expireLimits() (nextEnd time.Time) {
+	g.limitedCredits = slices.DeleteFunc(g.limitedCredits, func(credit *admission.Credit) bool {
+		end := credit.ExpireLimit(g.clock)
+		nextEnd = message.GetEarlier(nextEnd, end)
+		return end.IsZero()
+	})
+	return nextEnd
+}
+
 func (g *Gateway) takeCredit(p *pendingCall) {
-	g.getFlow(p).credit.Take(g.clock, p.work)
+	if p.submission.FollowsBacklog {
+		g.limitCredit(g.getCredit(p.priority, p.group), false)
+	}
+	g.getFlow(p).credit.Take(p.work)
 	if p.priority >= admission.Batch {
-		g.getCredit(p.priority, p.group).Take(g.clock, p.work)
+		g.getCredit(p.priority, p.group).Take(p.work)
 	}
 }
 
 func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
 	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.startedAt, code != schema.Overloaded && code != schema.Unavailable
+	if isAnswered && age < admission.ClientTimeout && (p.priority == admission.Write || p.priority == admission.Batch) {
+		g.groups[p.group].timelyAt = g.now
+	}
 	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
 	if p.priority >= admission.Batch {
 		g.getCredit(p.priority, p.group).Return(g.clock, p.work, age, isAnswered)

@@ -33,6 +33,8 @@ type Submission struct {
 	OnDone func()
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.
 	IsUrgent bool
+	// FollowsBacklog means that its connection has just had to skip requests, because this node could not keep up.
+	FollowsBacklog bool
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool

@@ -58,6 +58,8 @@ type groupState struct {
 	pendingCount int
 	// answeredAt is also set by a call to an idle group.
 	answeredAt instant
+	// timelyAt is when a write was last answered within admission.ClientTimeout, or 0.
+	timelyAt instant
 	// lateSuccessAt is when its leader last executed a call that had already completed.
 	lateSuccessAt instant
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
@@ -94,10 +96,11 @@ type Gateway struct {
 	groups        []*groupState
 	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
 	isIsolated    bool
-	// resumedAt is the end of this process's last pause. The timeouts of earlier calls say nothing about the capacity.
-	resumedAt instant
-	// lateAnswerAt is when a leader last answered a call that had already completed.
-	lateAnswerAt instant
+	// lastAbandonedID tells the late answer to a call that its client has left from the second answer to a recent one.
+	lastAbandonedID uint64
+	latePeriods     map[layout.NodeID]latePeriod
+	// limitedCredits has those whose limit is on.
+	limitedCredits []*admission.Credit
 	// lateRelayedSuccessAt is groupState.lateSuccessAt for relays, whose responses name no group.
 	lateRelayedSuccessAt instant
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
@@ -113,8 +116,8 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 	g := &Gateway{
 		self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
 		requester: rpc.NewRequester(outbox, random), round: round{requester: rpc.NewRequester(outbox, random)}, responder: rpc.NewResponder(outbox),
-		clockOffsets: map[layout.NodeID]rpc.Timestamp{},
-		callQueue:    callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
+		clockOffsets: map[layout.NodeID]rpc.Timestamp{}, latePeriods: map[layout.NodeID]latePeriod{},
+		callQueue: callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
 	}
 	g.setLayout(l)
 	return g
@@ -142,9 +145,6 @@ func (g *Gateway) findGroup(port message.Port) (layout.GroupID, bool) {
 func (g *Gateway) setTime(now time.Time) {
 	if g.epoch.IsZero() {
 		g.epoch = now
-	}
-	if g.pendingCount > 0 && now.Sub(g.clock) >= minStallDuration {
-		g.resumedAt = now.Sub(g.epoch)
 	}
 	g.clock, g.now = now, now.Sub(g.epoch)
 }
@@ -250,7 +250,7 @@ func (g *Gateway) countPending(p *pendingCall) {
 
 func (g *Gateway) sendCall(id uint64, p *pendingCall) {
 	if g.checkAbandoned(p) {
-		g.abandonCall(p)
+		g.abandonCall(id, p)
 		return
 	}
 	to := g.selectDestination(p)
@@ -311,13 +311,13 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	}
 	switch {
 	case response.Code != schema.Overloaded && response.Code != schema.Throttled:
-		g.getFlow(p).observeAnswer(g.now, p)
+		g.getFlow(p).observeAnswer(g.now, p, header.HasOverdue)
 		g.completeCall(p, response)
 	case p.copyCount > 0: // Another copy may be in progress.
 	case response.Code == schema.Overloaded:
 		credit := g.getCreditToLimit(p)
 		g.completeCall(p, response)
-		credit.Limit(g.clock)
+		g.limitCredit(credit, true)
 	case p.submission.origin != nil:
 		g.completeCall(p, response)
 	default:
@@ -325,16 +325,13 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	}
 }
 
-func (g *Gateway) abandonCall(p *pendingCall) {
-	if p.livenessCheckedAt != 0 || p.startedAt < g.getFlow(p).lastCheckedStart { // It may have waited for its customer's decline.
-		g.completeCall(p, schema.Response{Code: schema.Unavailable})
-		return
+func (g *Gateway) abandonCall(id uint64, p *pendingCall) {
+	g.lastAbandonedID = max(g.lastAbandonedID, id)
+	if p.livenessCheckedAt == 0 && p.startedAt >= g.getFlow(p).lastCheckedStart { // Otherwise it may have waited for its customer's decline.
+		g.observeFailure(p)
+		g.checkLatePeriod(g.GetLeader(p.group))
 	}
-	g.observeFailure(p)
-	credit, start := g.getCreditToLimit(p), p.startedAt
-	hadLateAnswer := g.lateAnswerAt > start && start >= g.resumedAt && !g.getFlow(p).stall.explains(start)
 	g.completeCall(p, schema.Response{Code: schema.Unavailable})
-	credit.ObserveTimeout(g.clock, g.now-start, hadLateAnswer)
 }
 
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
@@ -361,8 +358,8 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	g.responder.Flush(now)
 	g.waitSender.Flush()
 	g.publishedCount.Store(int64(g.pendingCount))
-	if g.countCalls() == 0 {
-		return time.Time{}
+	if limitEnd := g.expireLimits(); g.countCalls() == 0 {
+		return limitEnd
 	}
 	return g.epoch.Add(g.sweepAt)
 }

@@ -54,7 +54,7 @@ func newQueueModel() *queueModel {
 		}
 	})}, rand.New(rand.NewPCG(1, 1)))
 	m.responder = rpc.NewResponder(message.Outbox{
-		Self: message.Address{Node: leaderNode}, Sender: senderFunc(func(sent message.Message) {
+		Self: message.Address{Node: leaderNode, Port: message.GetGroupPort(0)}, Sender: senderFunc(func(sent message.Message) {
 			m.gateway.Receive(m.now, sent)
 			if m.duplicatesResponses {
 				m.gateway.Receive(m.now, sent)
@@ -151,40 +151,46 @@ func TestOverloadKeepsThroughputWhenLatencyExceedsServiceTime(t *testing.T) {
 	}
 }
 
-func TestAbandonedFloodLimitsGatewayWithoutLeader(t *testing.T) {
-	for age, isExpected := range map[time.Duration]bool{300 * time.Millisecond: false, 500 * time.Millisecond: true} {
-		m := newQueueModel()
-		var submissions []*Submission
-		for range 20 {
-			submissions = append(submissions, m.submitCheckouts(1000))
-		}
-		m.run(age, 0, 0)
-		for _, submission := range submissions {
-			submission.IsCancelled.Store(true)
-		}
-		m.run(50*time.Millisecond, 0, 0)
-		m.submitCheckouts(1000)
-		m.submitCheckouts(1000)
-		if m.gateway.IsShedding(admission.Batch, 0, 0) != isExpected {
-			t.Errorf("after a cancellation at %v IsShedding is not %v", age, isExpected)
-		}
+// The clients of a failover at a high rate give up their first attempts, and their retries must not get 429.
+func TestAbandonedBacklogOfStallShedsNothing(t *testing.T) {
+	m := newQueueModel()
+	m.run(time.Second, 5, 100)
+	var submissions []*Submission
+	for range 20 {
+		submissions = append(submissions, m.submitCheckouts(1000))
+	}
+	m.run(500*time.Millisecond, 0, 0)
+	for _, submission := range submissions {
+		submission.IsCancelled.Store(true)
+	}
+	m.run(50*time.Millisecond, 0, 0)
+	m.run(time.Second, 50, 100)
+	if m.countsByCode[schema.Overloaded] > 0 {
+		t.Errorf("the results are %v", m.countsByCode)
 	}
 }
 
 func TestTimeoutsLimitGatewayOnlyWithLateAnswers(t *testing.T) {
-	for capacity, isExpected := range map[int]bool{0: false, 100: true} {
+	for _, test := range []struct {
+		checkoutInterval, capacity int
+		isShedding                 bool
+	}{{1, 0, false}, {1, 100, true}, {16, 100, false}} { // So few shoppers do not cause their own timeouts.
 		m := newQueueModel()
+		m.run(time.Second, 1, 100)
 		m.latency = 700 * time.Millisecond
-		var submissions []*Submission
-		for millisecond := range 900 {
-			submissions = append(submissions, m.submitCheckouts(1))
-			if millisecond >= 500 {
-				submissions[millisecond-500].IsCancelled.Store(true)
+		submissions, isShedding := map[int]*Submission{}, false
+		for millisecond := range 1200 {
+			if millisecond%test.checkoutInterval == 0 {
+				submissions[millisecond] = m.submitCheckouts(1)
 			}
-			m.run(time.Millisecond, 0, capacity)
+			if submission := submissions[millisecond-500]; submission != nil {
+				submission.IsCancelled.Store(true)
+			}
+			m.run(time.Millisecond, 0, test.capacity)
+			isShedding = isShedding || m.gateway.IsShedding(admission.Write, 0, 0)
 		}
-		if m.gateway.IsShedding(admission.Write, 0, 0) != isExpected {
-			t.Errorf("at the capacity %d IsShedding is not %v", capacity, isExpected)
+		if isShedding != test.isShedding {
+			t.Errorf("%+v: IsShedding is %t", test, isShedding)
 		}
 	}
 }

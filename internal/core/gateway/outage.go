@@ -12,9 +12,7 @@ const (
 	// outageItemTimeout is how long the items of a batch wait for a group in an outage, if other items have their answers.
 	// HAProxy would discard those answers after 250 ms.
 	outageItemTimeout = 200 * time.Millisecond
-	// minStallDuration exceeds the latency at which an overload begins to give late answers.
-	minStallDuration = 750 * time.Millisecond
-	outageMemory     = 2 * DefaultTimeout
+	outageMemory      = 2 * DefaultTimeout
 	// outageProbeInterval leaves a probe time to fail within outageMemory.
 	outageProbeInterval = outageMemory - DefaultTimeout - time.Second
 )
@@ -28,11 +26,12 @@ type stall struct {
 	confirmedAt, probedAt instant
 }
 
-func (g *Gateway) observeLateResponse(from message.Port, code schema.Code) {
-	if code == schema.OK || code == schema.Overloaded {
-		g.lateAnswerAt = g.now
+func (g *Gateway) observeLateResponse(from message.Port, id uint64, code schema.Code) {
+	group, isReplica := g.findGroup(from)
+	if isReplica && id <= g.lastAbandonedID && (code == schema.OK || code == schema.Overloaded) && g.isOrderGroup(group) {
+		g.observeLateAnswer(g.GetLeader(group))
 	}
-	switch group, isReplica := g.findGroup(from); {
+	switch {
 	case code != schema.OK:
 	case isReplica:
 		g.groups[group].lateSuccessAt = g.now
@@ -69,11 +68,6 @@ func (g *Gateway) isStalled(p *pendingCall) bool {
 func (g *Gateway) hasOutage(p *pendingCall) bool {
 	s := &g.getFlow(p).stall
 	return s.end-s.start >= admission.MaxStallDuration && g.isStalled(p)
-}
-
-// explains reports whether a call that started at start has lost its time in s.
-func (s *stall) explains(start instant) bool {
-	return s.end-s.start >= minStallDuration && start <= s.end
 }
 
 // needsShortTimeout reports whether a new call could delay the other items of its batch.

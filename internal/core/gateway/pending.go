@@ -127,7 +127,7 @@ func (g *Gateway) receiveChunk(from message.Address, header rpc.ResponseHeader, 
 		if p := g.findPending(chunk[i].id); p != nil {
 			g.receiveResponse(p, from, header, chunk[i].Response)
 		} else {
-			g.observeLateResponse(from.Port, chunk[i].Code)
+			g.observeLateResponse(from.Port, chunk[i].id, chunk[i].Code)
 		}
 	}
 	clear(chunk)

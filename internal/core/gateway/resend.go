@@ -30,7 +30,7 @@ type flow struct {
 	credit    admission.Credit
 	roundTrip rtt.Estimator
 	stall     stall
-	// answeredSentAt is when the newest answered call was sent.
+	// answeredSentAt is when the newest call was sent that was answered in order.
 	answeredSentAt, sampledAt, sweptAt instant
 	// lastCheckedStart is the latest start of a call with livenessCheckedAt. Earlier calls have left the leader's queue.
 	lastCheckedStart instant
@@ -45,9 +45,9 @@ func (f *flow) getResendTimeout() time.Duration { return f.roundTrip.GetResendTi
 
 // observeAnswer takes one bounded sample per round trip, so that one stall does not lengthen the timeout.
 // For a call that was sent again, the time since its last copy is a lower bound.
-func (f *flow) observeAnswer(now instant, p *pendingCall) {
+func (f *flow) observeAnswer(now instant, p *pendingCall, isReordered bool) {
 	f.answeredAt = now
-	if !p.isResent {
+	if !p.isResent && !isReordered {
 		f.answeredSentAt = max(f.answeredSentAt, p.sentAt)
 	}
 	if p.sentAt >= f.sampledAt && (p.priority != admission.Urgent || p.getOperation() != schema.WatchEvents) {
@@ -132,7 +132,7 @@ func (g *Gateway) sweepCalls() {
 		g.observeWait(p)
 		switch {
 		case g.checkAbandoned(p):
-			g.abandonCall(p)
+			g.abandonCall(id, p)
 		case !g.isOverdue(p):
 		case g.isLost(p):
 			g.resendCall(id, p)

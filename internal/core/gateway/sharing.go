@@ -41,7 +41,7 @@ func (g *Gateway) shareRead(submission *Submission) bool {
 			submission.nextSharer, p.submission.nextSharer = p.submission.nextSharer, submission
 			work := admission.MeasureWork(call.Request)
 			p.work += work // The credit also bounds the memory of the waiting requests.
-			g.getFlow(p).credit.Take(g.clock, work)
+			g.getFlow(p).credit.Take(work)
 			return true
 		}
 	}

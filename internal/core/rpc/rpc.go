@@ -230,18 +230,18 @@ func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 // Responder batches a group's responses.
 type Responder struct {
 	batcher
-	needsRelay bool
+	needsRelay, hasOverdue bool
 	// startedAt is the time of the first Flush.
 	startedAt     time.Time
 	nextMessageID uint64
 }
 
-// NeedsRelayOffset is the position of ResponseHeader.NeedsRelay in a payload. The header's two numbers follow it.
+// NeedsRelayOffset is the position of ResponseHeader.NeedsRelay in a payload. The rest of the header follows it.
 const NeedsRelayOffset = 1 + messageIDSize
 
 // NewResponder returns a Responder that sends through outbox.
 func NewResponder(outbox message.Outbox) *Responder {
-	header := []byte{byte(message.Responses), NeedsRelayOffset + 2*8: 0}
+	header := []byte{byte(message.Responses), NeedsRelayOffset + 1 + 2*8: 0}
 	return &Responder{batcher: batcher{outbox: outbox, header: header}}
 }
 
@@ -252,7 +252,7 @@ func (r *Responder) Flush(now time.Time) {
 	}
 	r.nextMessageID = r.numberMessages(r.nextMessageID)
 	for i := range r.batches {
-		header := codec.AppendBool(r.batches[i].payload[:NeedsRelayOffset], r.needsRelay)
+		header := codec.AppendBool(codec.AppendBool(r.batches[i].payload[:NeedsRelayOffset], r.needsRelay), r.hasOverdue)
 		byteOrder.AppendUint64(byteOrder.AppendUint64(header, uint64(NewTimestamp(now))), uint64(now.Sub(r.startedAt)))
 	}
 	r.batcher.Flush()
@@ -287,6 +287,8 @@ func (r *Responder) RespondCode(caller Caller, code schema.Code) {
 type ResponseHeader struct {
 	// NeedsRelay asks the gateway to send its next requests through a follower.
 	NeedsRelay bool
+	// HasOverdue means that the leader serves later requests first, so these responses prove no earlier request lost.
+	HasOverdue bool
 	Clock      Timestamp
 	// Uptime is at most the age of the sender's process. An earlier one may have executed a duplicate of an older request.
 	Uptime time.Duration
@@ -295,7 +297,7 @@ type ResponseHeader struct {
 // ReadResponseHeader precedes ReadResponses.
 func ReadResponseHeader(reader *codec.Reader) ResponseHeader {
 	readFixedUint(reader) // the message's ID
-	return ResponseHeader{reader.ReadBool(), Timestamp(readFixedUint(reader)), time.Duration(readFixedUint(reader))}
+	return ResponseHeader{reader.ReadBool(), reader.ReadBool(), Timestamp(readFixedUint(reader)), time.Duration(readFixedUint(reader))}
 }
 
 // ReadResponses yields the request IDs and responses that follow the header, up to the first malformed one.

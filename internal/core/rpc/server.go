@@ -105,11 +105,15 @@ func IsExpiredOnArrival(response schema.Response) bool {
 }
 
 // Flush starts the requests for which there is room. Its result is as for message.Actor.
-func (s *Server) Flush(now time.Time) time.Time { return s.queue.Flush(now) }
+func (s *Server) Flush(now time.Time) time.Time {
+	wakeAt := s.queue.Flush(now)
+	s.responder.hasOverdue = s.queue.HasOverdue()
+	return wakeAt
+}
 
 // Close sends the waiting requests back to their gateways.
 func (s *Server) Close() {
-	s.responder.needsRelay = false
+	s.responder.needsRelay, s.responder.hasOverdue = false, false
 	for request := range s.queue.All() {
 		s.responder.RespondCode(request.Caller, schema.NotLeader)
 	}

@@ -84,6 +84,10 @@ func (l *Loop) SetBackground(isBackground bool) { l.isBackground.Store(isBackgro
 
 func (l *Loop) hasRounds() bool { return len(l.batchers) > 0 && !l.isBackground.Load() }
 
+// SuspendInput leaves the Loop's other sockets to the next iteration. A Handler outside the primary Loop calls it once it
+// has started so much work that the answers to earlier work would otherwise be late.
+func (l *Loop) SuspendInput() { l.sockets.isSuspended = l.index != 0 }
+
 // Defer runs function at the end of this iteration, after all Loops of the thread have produced their output.
 func (l *Loop) Defer(function func()) { l.deferred = append(l.deferred, function) }
 
@@ -167,15 +171,18 @@ func (l *Loop) runFunctions() {
 }
 
 func (l *Loop) pollSockets() {
-	l.sockets.wait(l.now, 0)
+	if len(l.sockets.ready) == 0 {
+		l.sockets.wait(l.now, 0)
+	}
 	l.handleEvents()
 }
 
 func (l *Loop) handleEvents() {
-	l.hasBacklog = l.sockets.isTruncated()
+	l.hasBacklog = l.sockets.wasTruncated
 	if l.sockets.dispatch() {
 		l.isPending.Store(true)
 	}
+	l.hasBacklog = l.hasBacklog || len(l.sockets.ready) > 0
 }
 
 func (l *Loop) startRound() {

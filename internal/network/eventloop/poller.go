@@ -22,6 +22,10 @@ type poller struct {
 	events     [maxEventCount]unix.EpollEvent
 	// ready has the events that are not yet dispatched.
 	ready []unix.EpollEvent
+	// isSuspended ends dispatch after the current event.
+	isSuspended bool
+	// wasTruncated means that the last wait may have left events unreported.
+	wasTruncated bool
 	// Every descriptor that was ready at drainedAt has been dispatched since.
 	drainedAt time.Time
 	// cycleStart becomes drainedAt after cycleEventCount more events, since epoll reports ready descriptors in rotation.
@@ -62,6 +66,11 @@ func (p *poller) remove(descriptor int) {
 		panic(fmt.Sprintf("remove descriptor %d: %v", descriptor, err))
 	}
 	delete(p.handlers, int32(descriptor))
+	for i := range p.ready {
+		if p.ready[i].Fd == int32(descriptor) { // A new socket can have the descriptor before dispatch continues.
+			p.ready[i].Fd = -1
+		}
+	}
 }
 
 // hasPreciseWait is false without epoll_pwait2: before Linux 5.11, or under a seccomp filter of that age.
@@ -85,7 +94,7 @@ func (p *poller) wait(now time.Time, timeout time.Duration) {
 	}
 	switch errno {
 	case 0:
-		p.ready = p.events[:count]
+		p.ready, p.wasTruncated = p.events[:count], count == maxEventCount
 		p.advanceCycle(now)
 	case unix.EINTR:
 		p.ready = nil
@@ -96,7 +105,7 @@ func (p *poller) wait(now time.Time, timeout time.Duration) {
 
 func (p *poller) advanceCycle(now time.Time) {
 	switch {
-	case !p.isTruncated():
+	case !p.wasTruncated:
 		p.cycleStart, p.cycleEventCount = now, 0
 	case p.cycleEventCount <= 0:
 		p.cycleStart, p.cycleEventCount = now, len(p.handlers)+1-maxEventCount // A thread's wakeDescriptor has no handler.
@@ -105,17 +114,19 @@ func (p *poller) advanceCycle(now time.Time) {
 	}
 }
 
-func (p *poller) isTruncated() bool { return len(p.ready) == maxEventCount }
-
 // dispatch reports whether it has called a handler.
 func (p *poller) dispatch() (hasHandled bool) {
-	for _, event := range p.ready {
+	for p.isSuspended = false; len(p.ready) > 0; {
+		if p.isSuspended {
+			return hasHandled
+		}
+		event := p.ready[0]
+		p.ready = p.ready[1:]
 		if handler := p.handlers[event.Fd]; handler != nil {
 			handler(event.Events)
 			hasHandled = true
 		}
 	}
-	p.ready = nil
 	if p.cycleEventCount <= 0 {
 		p.drainedAt = message.GetLater(p.drainedAt, p.cycleStart)
 	}

@@ -36,6 +36,9 @@ type thread struct {
 	iterationStart, yieldAt time.Time
 	// backgroundIndex is the index in loops of the last background Loop that has run.
 	backgroundIndex int
+	// pollLimit is set by the first round after a poll. A backlog starts each round before the previous one has ended, and
+	// would otherwise keep the sockets unread until it is gone (journal/bugs/overload/rounds-starved-sockets.md).
+	pollLimit time.Time
 	handover
 
 	// stepNumber is odd while the thread is in a step of steppingLoop, which is not the primary Loop.
@@ -85,7 +88,13 @@ func (t *thread) getPollTime() (deadline time.Time) {
 	for _, l := range t.loops {
 		deadline = message.GetLater(deadline, l.roundDeadline)
 	}
-	return deadline
+	if deadline.IsZero() {
+		return deadline
+	}
+	if t.pollLimit.IsZero() {
+		t.pollLimit = message.GetLater(deadline, t.now.Add(message.RoundTimeout))
+	}
+	return message.GetEarlier(deadline, t.pollLimit)
 }
 
 // isGated reports whether the Loop has sockets that are read only between rounds.
@@ -164,7 +173,7 @@ func (t *thread) runDueLoops() {
 				isIdle = false
 			}
 		}
-		if isIdle {
+		if isIdle || t.now.Sub(start) >= message.RoundInterval { // Heartbeats and answers wait for the end of the iteration.
 			return
 		}
 	}
@@ -184,6 +193,9 @@ func (t *thread) runBackgroundLoops() {
 }
 
 func (t *thread) pollSockets(isRoundOver bool) {
+	if isRoundOver {
+		t.pollLimit = time.Time{}
+	}
 	for _, l := range t.loops {
 		if l.sockets == t.waiter || !l.hasBacklog && (!isRoundOver || l.isGateOpen || !t.isGated(l)) {
 			continue

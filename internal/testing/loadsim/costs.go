@@ -13,7 +13,7 @@ type Costs struct {
 	Message, RPC time.Duration
 	// Request covers parsing and answering an HTTP request. Refusal replaces it for a 429 before the body is parsed.
 	Request, Refusal, RequestKiB time.Duration
-	// UnroutedRefusal is a 429 over HTTP/2 for which only the header block is decoded.
+	// UnroutedRefusal is a 429 over HTTP/2 that opens no stream.
 	UnroutedRefusal time.Duration
 	// CoordinationKiB is paid for the stream batches that a coordinator sends, and ApplyKiB for committed entries.
 	CoordinationKiB, ApplyKiB time.Duration
@@ -45,7 +45,7 @@ func NewLoopbackCosts() Costs {
 	const us = time.Microsecond
 	return Costs{
 		WakeUp: 55 * us, Iteration: 8 * us, SocketWrite: 45 * us, SocketRead: 12 * us, SocketKiB: 1200,
-		Message: 5 * us, RPC: 300, Request: 3 * us, Refusal: 2 * us, UnroutedRefusal: 500, RequestKiB: 10 * us,
+		Message: 5 * us, RPC: 300, Request: 3 * us, Refusal: 2 * us, UnroutedRefusal: 300, RequestKiB: 10 * us,
 		CoordinationKiB: 20 * us, ApplyKiB: 8 * us, StoreAccess: 200, Sync: 160 * us, LogKiB: 700,
 		SyncLatency: 500 * us, LocalRoundTrip: 200 * us, ZoneRoundTrip: 2200 * us, NetworkMbitPerSecond: 10_000, DiskMiBPerSecond: 500,
 	}
@@ -66,7 +66,7 @@ func NewMeasuredVMCosts() Costs {
 	const us = time.Microsecond
 	return Costs{
 		WakeUp: 130 * us, Iteration: 8 * us, SocketWrite: 30 * us, SocketRead: 12 * us, SocketKiB: 2 * us,
-		Message: 5 * us, RPC: 400, Request: 5 * us, Refusal: 2 * us, UnroutedRefusal: 500, RequestKiB: 10 * us,
+		Message: 5 * us, RPC: 400, Request: 5 * us, Refusal: 2 * us, UnroutedRefusal: 300, RequestKiB: 10 * us,
 		CoordinationKiB: 30 * us, ApplyKiB: 16 * us, StoreAccess: 500, RecentRowAccess: 125,
 		Sync: 250 * us, LogKiB: 700, VoteKiB: 14 * us, PageFaultKiB: 10 * us,
 		TunnelWakeUp: 140 * us, TunnelPacket: 25 * us, TunnelKiB: 3 * us, SpeedRatio: 2, MaxStealPercent: 20,

@@ -170,7 +170,7 @@ func (g *generator) expireAttempts() {
 		g.attempts[0], g.attempts = nil, g.attempts[1:]
 		if !a.isFinished {
 			g.timeoutTimes = append(g.timeoutTimes, g.now)
-			g.writeFrame(a.node, frame{a, true})
+			g.writeFrame(a.node, frame{attempt: a, isCancellation: true})
 			g.failAttempt(a)
 		}
 	}

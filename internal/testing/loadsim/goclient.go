@@ -68,7 +68,7 @@ func (g *generator) moveStalledAttempts() {
 		}
 		if a.operation.attemptCount <= maxFailoverCount && g.shouldLeaveNode(a) {
 			a.isFinished = true
-			g.writeFrame(a.node, frame{a, true})
+			g.writeFrame(a.node, frame{attempt: a, isCancellation: true})
 			g.sendAttempt(a.operation)
 		}
 	}

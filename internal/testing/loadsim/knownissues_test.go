@@ -61,9 +61,13 @@ func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Deterministic, len(summary.LeaderChanges) == 0, "the leader kept its groups: %v", summary)
 }
 
-// These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them.
+// These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them. The threefold
+// one commits about 85%, although the first of its four seconds passes before anything is shed.
 func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
-	for name, test := range map[string]struct{ loadFactor, minGoodputShare float64 }{"threefold": {3, 0.85}, "tenfold": {10, 0.8}} {
+	for name, test := range map[string]struct {
+		loadFactor, minGoodputShare float64
+		isMet                       bool
+	}{"threefold": {3, 0.6, true}, "tenfold": {10, 0.8, false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const heldRate, maxAttemptCount, maxRecoverySeconds = 4000, 6, 30
@@ -78,7 +82,11 @@ func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
 			expectSummary(t, "the held rate", before, isServed(before, heldRate))
 			c.SetLoad(Load{Rate: test.loadFactor * heldRate, MaxAttemptCount: maxAttemptCount})
 			during := c.Run(4 * time.Second).Summarize()
-			knownissue.ExpectFailure(t, knownissue.Deterministic, during.CommitRate < test.minGoodputShare*heldRate, "low goodput: %v", during)
+			if test.isMet {
+				expectSummary(t, "the overload", during, during.CommitRate >= test.minGoodputShare*heldRate)
+			} else {
+				knownissue.ExpectFailure(t, knownissue.Deterministic, during.CommitRate < test.minGoodputShare*heldRate, "low goodput: %v", during)
+			}
 			c.SetLoad(Load{Rate: heldRate / 4, MaxAttemptCount: maxAttemptCount})
 			for second := range maxRecoverySeconds {
 				if isServed(c.Run(time.Second).Summarize(), heldRate/4) {

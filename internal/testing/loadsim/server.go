@@ -15,6 +15,8 @@ import (
 // One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
 const maxPolledSocketCount, maxPolledFrameCount = 256, 2048
 
+const frameBytes = 128
+
 // server models one loop of the HTTP layer.
 type server struct {
 	process *process
@@ -25,11 +27,13 @@ type server struct {
 	// hasBacklog means that the last poll has left input, which is read without waiting for the round.
 	hasBacklog bool
 	backlog    admission.InputBacklog
+	lateSince  time.Time
 }
 
 type frame struct {
 	attempt        *attempt
 	isCancellation bool
+	arrivedAt      time.Duration
 }
 
 func newServer(p *process) *server {
@@ -45,7 +49,10 @@ func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []fram
 		m.scheduleRemote(g.timeline, m.now+m.costs.LocalRoundTrip/2, func() { g.resetConnection(m.ID) })
 	default:
 		s := p.servers[connectionIndex%len(p.servers)]
-		s.input = append(s.input, frames...)
+		for _, f := range frames {
+			f.arrivedAt = m.now
+			s.input = append(s.input, f)
+		}
 		s.loop.thread.scheduleIteration(s.loop.thread.getRoundDeadline())
 	}
 }
@@ -59,7 +66,8 @@ func (s *server) readRequests() {
 	if s.input[0].attempt.isMultiplexed {
 		count = min(len(s.input), maxPolledFrameCount)
 	}
-	s.backlog.ObserveRead(p.convertTime(s.loop.thread.now), count == maxPolledFrameCount)
+	now, hasShed := p.convertTime(s.loop.thread.now), false
+	isReadShed := s.backlog.ShedRead(now, p.convertTime(s.input[0].arrivedAt), count*frameBytes, &s.lateSince)
 	for _, f := range s.input[:count] {
 		a := f.attempt
 		if !a.isMultiplexed {
@@ -68,15 +76,21 @@ func (s *server) readRequests() {
 			p.charge(p.costs.SocketRead)
 			readGenerators = append(readGenerators, a.generator)
 		}
+		priority := priorities[a.operation.kind]
+		isMultiplexedWrite := a.isMultiplexed && priority == admission.Write
 		switch {
 		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case a.isMultiplexed && priorities[a.operation.kind] == admission.Write && s.backlog.IsShedding():
-			s.refuseRequest(a, p.costs.UnroutedRefusal)
-		case s.shedIfOverloaded(a, unsubmittedWork[a.Calls[0].Group]):
-			s.refuseRequest(a, p.costs.Refusal)
+		case isMultiplexedWrite && isReadShed || p.engine.Gateways[0].IsShedding(priority, a.Calls[0].Group, unsubmittedWork[a.Calls[0].Group]):
+			if isMultiplexedWrite && hasShed {
+				s.refuseRequest(a, p.costs.UnroutedRefusal)
+			} else {
+				s.refuseRequest(a, p.costs.Refusal)
+			}
+			hasShed = true
 		default:
+			a.FollowsBacklog = a.isMultiplexed && s.backlog.IsOverloaded(now)
 			s.startRequest(a)
 			submissions = append(submissions, &a.Submission)
 			if a.operation.kind != read && a.operation.kind != feedPage {
@@ -90,15 +104,6 @@ func (s *server) readRequests() {
 		m := message.Message{To: message.Address{Node: p.ID, Port: message.GatewayPort}, Event: submissions}
 		s.loop.call(p.primary, func() { p.deliver(m) })
 	}
-}
-
-func (s *server) shedIfOverloaded(a *attempt, precedingWork admission.Work) (isShed bool) {
-	priority := priorities[a.operation.kind]
-	isShed = s.process.engine.Gateways[0].IsShedding(priority, a.Calls[0].Group, precedingWork)
-	if priority == admission.Write && a.isMultiplexed {
-		s.backlog.ObserveWrite(isShed)
-	}
-	return isShed
 }
 
 func (s *server) refuseRequest(a *attempt, cost time.Duration) {

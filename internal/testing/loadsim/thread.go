@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // This file models package eventloop, and has its constants.
@@ -40,9 +42,9 @@ type loop struct {
 
 // thread executes a whole iteration at the time of its start. Its own clock then is ahead of its machine's.
 type thread struct {
-	process                  *process
-	loops                    []*loop
-	now, pollAt, windowStart time.Duration
+	process                             *process
+	loops                               []*loop
+	now, pollAt, pollLimit, windowStart time.Duration
 	// runAt is the time of the next iteration.
 	runAt      time.Duration
 	contention float64
@@ -156,7 +158,10 @@ func (t *thread) getRoundDeadline() time.Duration {
 	for _, l := range t.loops {
 		deadline = max(deadline, l.roundDeadline)
 	}
-	return deadline
+	if t.pollLimit == 0 && deadline > t.now {
+		t.pollLimit = max(deadline, t.now+message.RoundTimeout)
+	}
+	return min(deadline, cmp.Or(t.pollLimit, never))
 }
 
 func (t *thread) getWakeTime(hasStartedRound bool) time.Duration {
@@ -193,10 +198,16 @@ func (t *thread) runDueLoops() {
 				t.runStep(l, (*loop).runPending)
 			}
 		}
+		if t.now-start >= message.RoundInterval {
+			return
+		}
 	}
 }
 
 func (t *thread) pollServers(isRoundOver bool) {
+	if isRoundOver {
+		t.pollLimit = 0
+	}
 	for _, l := range t.loops {
 		if l.server == nil || len(l.server.input) == 0 || !isRoundOver && !l.server.hasBacklog {
 			continue

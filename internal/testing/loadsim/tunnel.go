@@ -99,8 +99,12 @@ func (t *thread) preempt(duration time.Duration) {
 
 // writePacket calls forward once the thread has reached its current time and the packet has passed the tunnel.
 func (t *thread) writePacket(size int, forward func(now time.Duration)) {
-	if !t.process.costs.hasTunnel() {
-		forward(t.now)
+	if p, writtenAt := t.process, t.now; !p.costs.hasTunnel() {
+		if writtenAt-p.now < loadWindow {
+			forward(writtenAt)
+		} else { // The process may end before so long an iteration does.
+			p.schedule(writtenAt, func() { forward(writtenAt) })
+		}
 		return
 	}
 	t.written = append(t.written, tunnelPacket{size, forward, t.now - t.preemptedTime})

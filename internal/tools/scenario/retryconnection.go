@@ -24,7 +24,7 @@ import (
 // so a retry here is a copy of bytes that were encoded once.
 
 const (
-	retryTick      = 5 * time.Millisecond
+	retryTick      = 10 * time.Millisecond
 	retrySlotCount = int(retryInterval / retryTick)
 	// initialWindowSize is that of RFC 9113.
 	initialWindowSize = 65_535

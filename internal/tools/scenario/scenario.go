@@ -123,8 +123,23 @@ func (r *runner) loadDataset() error {
 	r.narrate("%d nodes are ready; loading %d SKUs and %d accounts", len(r.ListNodes()), r.options.SKUs, r.options.Accounts)
 	options := r.newLoadOptions()
 	options.SkipLoad, options.Duration = false, 0
-	r.total, err = bench.Run(r.ctx, r.newClientConfig(r.ListNodes()), options)
-	return err
+	if r.total, err = bench.Run(r.ctx, r.newClientConfig(r.ListNodes()), options); err != nil {
+		return err
+	}
+	return r.waitForStableMemory()
+}
+
+// waitForStableMemory lets new nodes make their buffers resident, which takes many seconds on few cores.
+func (r *runner) waitForStableMemory() error {
+	const interval, maxGrowthBytes = time.Second, 4 << 20
+	for previous := int64(0); r.ctx.Err() == nil && runtime.GOOS == "linux"; r.sleep(interval) {
+		residentBytes, err := r.GetPeakResidentBytes()
+		if err != nil || residentBytes-previous < maxGrowthBytes {
+			return err
+		}
+		previous = residentBytes
+	}
+	return nil
 }
 
 func (r *runner) runCase(scenarioName string, c testCase) *CaseResult {

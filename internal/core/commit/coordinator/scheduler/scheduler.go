@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -123,9 +124,15 @@ func (s *Scheduler) findUnreachable(now time.Time, t *Transaction) *twophase.Str
 // Otherwise they stay in the admission queue, where they expire or are shed.
 func (s *Scheduler) park(now time.Time, t *Transaction, unreachable *twophase.Stream) {
 	t.state, s.parked[unreachable] = Parked, append(s.parked[unreachable], t)
-	if s.attempts.FindUnreachablePayment(now) == nil {
+	if s.attempts.FindUnreachablePayment(now) == nil && (s.hasAlternative(unreachable) || unreachable.GetSilence(now) >= admission.ClientTimeout) {
 		t.ReleaseAdmission()
 	}
+}
+
+// hasAlternative reports whether some checkouts need another group instead of that of stream. If none does, and the group
+// is only slow, the room would admit a whole backlog, which would then reach it at once.
+func (s *Scheduler) hasAlternative(stream *twophase.Stream) bool {
+	return slices.ContainsFunc(s.attempts.ListStreams(), func(other *twophase.Stream) bool { return other != stream && other.IsPayment() == stream.IsPayment() })
 }
 
 // StartParked starts the transactions whose participant is reachable again.

@@ -84,6 +84,9 @@ func (s *Stream) IsReachable(now time.Time) bool {
 	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < s.roundTrip.GetResendTimeout())
 }
 
+// GetSilence returns how long an unreachable stream has made no progress.
+func (s *Stream) GetSilence(now time.Time) time.Duration { return now.Sub(s.progressAt) }
+
 // GetFirstNumber returns the number of the oldest unanswered batch, or else of the next one.
 func (s *Stream) GetFirstNumber() uint64 { return s.firstNumber }
 

@@ -1,0 +1,1 @@
+# One control loop at the gateway
