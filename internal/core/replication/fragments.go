@@ -64,6 +64,9 @@ func (g *raftGroup) receiveFragment(member int, reader *codec.Reader) []byte {
 	hasGap := offset > uint64(len(f.payload))
 	if data := reader.PeekRest(); !hasGap {
 		f.payload = append(f.payload, data[min(len(f.payload)-int(offset), len(data)):]...)
+		if len(data) > 0 {
+			g.observeTransfer()
+		}
 	}
 	g.sendToMember(member, newPayload(message.FragmentReceipt, g.ID, 0, id, uint64(len(f.payload)), encodeBool(hasGap)))
 	if uint64(len(f.payload)) < size {

@@ -23,7 +23,7 @@ type verification struct {
 	round   reportRound
 	// targetPosition is valid in the state CatchingUp.
 	targetPosition raftlog.Position
-	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
+	// progressTick is when the log last grew or a fragment arrived, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             raftlog.Position
 }
@@ -93,6 +93,13 @@ func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 		}
 	}
 	return true
+}
+
+// observeTransfer keeps a recovery from restarting while an entry arrives in fragments. Its fence would restart that entry too.
+func (g *raftGroup) observeTransfer() {
+	if g.state == recovery.CatchingUp {
+		g.verification.progressTick = g.set.Clock.TickCount
+	}
 }
 
 func (g *raftGroup) isAwaitingTarget(nonce uint64) bool {

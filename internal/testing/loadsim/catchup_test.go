@@ -53,3 +53,29 @@ func TestCatchUpOfLargeEntriesKeepsLeader(t *testing.T) {
 	after := c.Run(2 * time.Second).Summarize()
 	expectSummary(t, "the time after it", after, after.CommitRate >= 0.8*rate)
 }
+
+// Each entry takes longer than a recovery waits for its log to grow.
+func TestRecoveryOutlastsLargeEntriesOnSlowLink(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed})
+	c.Run(3 * time.Second)
+	node := c.Layout.Groups[0].ListRankedMembers()[4]
+	c.Kill(node)
+	c.SetLoad(Load{BatchClientCount: 2})
+	c.Run(200 * time.Millisecond)
+	c.SetLoad(Load{})
+	c.Run(3 * time.Second)
+	m := c.machines[node]
+	for group, stored := range m.logs {
+		stored.State.IsVerified = false // as after a reboot
+		m.logs[group] = stored
+	}
+	c.SetConditions(Conditions{MbitPerSecond: 0.5}, node)
+	c.Restart(node)
+	c.Run(150 * time.Second)
+	for group, stored := range m.logs {
+		if !stored.State.IsVerified {
+			t.Errorf("the replica of group %d is still recovering, and lags by up to %d bytes", group, c.measureMaxLagBytes())
+		}
+	}
+}

@@ -45,6 +45,10 @@ An entry can have 256 KiB, which takes a second at 2 Mbit/s. A catch-up of large
 
 Entries under 8 KiB stay whole, and so do all entries once the window has outgrown them, which takes a fast link three round trips.
 
+A recovery asks for a new target after 2 s in which its log has not grown, and the new fence restarts the entry's fragments. At 0.5 Mbit/s, a rebooted member therefore received nothing in 120 s.
+A fragment now counts as progress, and it takes 90 s (`TestRecoveryOutlastsLargeEntriesOnSlowLink`). Reading found that, in a search for the stall above. 2,500 random seeds with all windows and rates
+shrunk to bytes, so that they apply to the simulator's small logs, found no other.
+
 ## What the rate costs an empty disk
 
 Two empty disks rejoined in 2 to 6 s, and once in 14 s, where the third release took 0.5 to 5 s. The cause is the rate: at a low load it allows 2.6 MB/s per group, and an inventory group retains up to 32 MiB of log.
