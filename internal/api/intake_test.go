@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 )
@@ -61,4 +62,23 @@ func TestReadThrottleResumesAtItsRateAfterLongIteration(t *testing.T) {
 	expectEqual(t, "paused connections when the bucket has tokens again", 19, len(throttle.paused))
 	throttle.resumeNext(throttle.emptyUntil.Add(10 * time.Second))
 	expectEqual(t, "paused connections after the duration of ten reads", 9, len(throttle.paused))
+}
+
+func TestRefusalThrottleKeepsSomeConnectionsCurrent(t *testing.T) {
+	const readSize, connectionCount = largeReadSize, 8
+	throttle, now := readThrottle{bytesPerSecond: 2 * readSize, resumesNewest: true}, time.Unix(1000, 0)
+	connections, readCounts := make([]connection, connectionCount), make([]int, connectionCount)
+	for range 100 { // Each connection has one read per second.
+		for i := range connections {
+			if !connections[i].isThrottled {
+				throttle.countRead(&connections[i], readSize, now)
+				readCounts[i]++
+			}
+		}
+		now = now.Add(time.Second)
+		throttle.resumeNext(now)
+	}
+	if slices.Max(readCounts) < 90 || slices.Min(readCounts) > 5 {
+		t.Errorf("the connections had %v of 100 reads, expected nearly all or none each", readCounts)
+	}
 }

@@ -2,14 +2,17 @@ package scheduler
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase/twophasetest"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -22,8 +25,8 @@ type fixture struct {
 	expiredCount, expiredWaiterCount int
 }
 
-func newFixture() *fixture {
-	f := &fixture{Fixture: twophasetest.NewFixture()}
+func newFixture(omittedGroups ...layout.GroupID) *fixture {
+	f := &fixture{Fixture: twophasetest.NewFixture(omittedGroups...)}
 	f.scheduler = New(f.Manager, f, twophasetest.Hasher, rand.New(rand.NewPCG(1, 2)))
 	f.OnDecide = func(a *twophase.Attempt) bool {
 		f.scheduler.ObserveProposal(a.Owner.(*Transaction))
@@ -136,6 +139,46 @@ func TestTransactionIsParkedWhileParticipantOrWitnessIsUnreachable(t *testing.T)
 		f.GetStream(payment).MarkAnswered(f.Now, commit.OpeningNumber)
 		f.advanceTime(time.Millisecond)
 		requireState(t, parked, Running)
+	}
+}
+
+func TestParkedCheckoutsMakeRoomOnlyIfOthersCanUseIt(t *testing.T) {
+	const requestCount = 5000
+	for name, test := range map[string]struct {
+		omittedGroups []layout.GroupID
+		silence       time.Duration
+		makesRoom     bool
+	}{
+		"the only inventory group is slow": {[]layout.GroupID{twophasetest.SecondInventory}, 400 * time.Millisecond, false},
+		"it is down":                       {[]layout.GroupID{twophasetest.SecondInventory}, time.Second, true},
+		"one of two is slow":               {nil, 400 * time.Millisecond, true},
+	} {
+		f, startedCount := newFixture(test.omittedGroups...), 0
+		f.GetStream(inventory).SendBatch(f.Now)
+		f.Now, f.Sent = f.Now.Add(test.silence), nil
+		server := rpc.NewServer(new(layout.Group), rpc.NewResponder(f.Outbox), func(now time.Time, request rpc.Request) {
+			parked := new(Transaction)
+			f.BuildPlan(&parked.Plan, twophasetest.NewCheckout("ann", "b"))
+			f.scheduler.Init(now, parked, new(NewWaiter(now, &request)))
+			f.scheduler.Start(now, parked)
+			requireState(t, parked, Parked)
+			startedCount++
+		})
+		requester := rpc.NewRequester(f.Outbox, rand.New(rand.NewPCG(1, 2)))
+		for i := range requestCount {
+			checkout := twophasetest.NewCheckout(strconv.Itoa(i), "b")
+			requester.Request(message.Address{}, rpc.Request{Priority: admission.Write, Body: checkout.Append(nil)})
+		}
+		requester.Flush()
+		for _, sent := range f.Sent {
+			_, reader := sent.Open()
+			server.Receive(f.Now, 0, &reader)
+		}
+		for server.Flush(f.Now).Equal(f.Now) {
+		}
+		if (startedCount == requestCount) != test.makesRoom {
+			t.Errorf("%s: %d of %d checkouts have left the queue", name, startedCount, requestCount)
+		}
 	}
 }
 

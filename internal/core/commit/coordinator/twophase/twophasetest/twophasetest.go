@@ -2,6 +2,7 @@
 package twophasetest
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -38,8 +39,8 @@ type Fixture struct {
 	layout   *layout.Layout
 }
 
-// NewFixture returns a Fixture whose first attempt has the sequence 1.
-func NewFixture() *Fixture {
+// NewFixture returns a Fixture whose first attempt has the sequence 1. It has no streams to omittedGroups.
+func NewFixture(omittedGroups ...layout.GroupID) *Fixture {
 	boundary := layout.HashSlot([]byte("a"))
 	f := &Fixture{Now: time.Unix(1e9, 0), layout: layout.New([]layout.Group{
 		{ID: Order, Kind: layout.Order, EndSlot: layout.SlotCount},
@@ -50,6 +51,9 @@ func NewFixture() *Fixture {
 	f.Manager, f.Outbox = twophase.NewManager(schema.AttemptID{Term: 1, Sequence: 1}, Hasher, f), message.Outbox{Sender: f}
 	tracker := leaders.NewTracker(f.layout, f.Outbox)
 	for _, group := range f.layout.ListParticipants(Order) {
+		if slices.Contains(omittedGroups, group) {
+			continue
+		}
 		stream := twophase.NewStream(twophase.StreamOptions{Term: 1, Participant: &f.layout.Groups[group], Outbox: f.Outbox, Tracker: tracker})
 		stream.MarkOpen()
 		f.AddStream(stream)
