@@ -37,12 +37,12 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 	if e.route.isCheckout {
 		e.worker.metrics.ArrivalCount++
 	}
-	e.keyHeader, e.keyHeaderCount = e.copyText(head.IdempotencyKey.Value), int32(head.IdempotencyKey.Count)
+	e.keyHeader, e.keyHeaderCount = append(e.keyArray[:0], head.IdempotencyKey.Value...), int32(head.IdempotencyKey.Count)
 	e.resends503, e.prefersMinimal = head.Resends503, head.PrefersMinimal
 	if e.route.method != http.MethodGet && !e.acceptWriteFields(head) {
 		return false
 	}
-	e.setHeldBytes(len(e.text) + len(head.Query))
+	e.setHeldBytes(len(e.text) + len(e.keyHeader) + len(head.Query))
 	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unstartedWork)
 }
 

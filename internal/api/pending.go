@@ -20,7 +20,7 @@ type pendingRequest struct {
 	requestState
 	callArray [1]gateway.Call
 	// textArray is the first array of requestInput.text.
-	textArray [256]byte
+	textArray [224]byte
 }
 
 // requestState is the part of a pendingRequest that is cleared for each request.
@@ -47,7 +47,7 @@ type requestState struct {
 type requestInput struct {
 	// earliestArrival bounds the time at which the head reached the socket.
 	earliestArrival time.Time
-	// text holds the copied parts of the head, and then the Request of each of Calls.
+	// text holds path and ifMatch, and then the Request of each of Calls.
 	text               []byte
 	keyHeader, ifMatch []byte
 	query              url.Values
@@ -67,6 +67,8 @@ type requestInput struct {
 	heldBytes     int
 	// itemErrors has one element for each item of a batch. Those that are nil correspond to Calls.
 	itemErrors []error
+	// keyArray is the first array of keyHeader.
+	keyArray [64]byte
 }
 
 func (w *worker) takeRequest() *pendingRequest {

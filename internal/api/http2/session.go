@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
-	"heathmoor.example/checkoutdb/internal/base/freelist"
+	"heathmoor.example/checkoutdb/internal/base/objectpool"
 	"heathmoor.example/checkoutdb/internal/base/streamtable"
 )
 
@@ -30,8 +30,8 @@ type Pool struct {
 	limits protocol.Limits
 	head   parsedHead
 	// decoded holds the Huffman-coded strings of the current header block.
-	decoded     []byte
-	freeStreams freelist.List[stream]
+	decoded []byte
+	streams objectpool.Pool[stream]
 }
 
 // NewPool returns a Pool whose Sessions enforce limits.

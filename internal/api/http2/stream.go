@@ -10,8 +10,8 @@ import (
 type stream struct {
 	session *Session
 	// receiver is nil during StartRequest, and once the Handler has responded.
-	receiver protocol.Receiver
-	id       uint32
+	receiver      protocol.Receiver
+	id, poolIndex uint32
 	// isReceiving lasts until the client's END_STREAM.
 	isReceiving, isClosed, hasResponse, isHead bool
 	// isStalled means that the client has timed out, so the rest of the body may never come.
@@ -30,8 +30,9 @@ type stream struct {
 }
 
 func (s *Session) openStream(id uint32) *stream {
-	st := s.pool.freeStreams.Take()
-	*st = stream{session: s, id: id}
+	st, index := s.pool.streams.Take()
+	*st = stream{}
+	st.session, st.id, st.poolIndex = s, id, index
 	s.streams.Add(st.id, st)
 	return st
 }
@@ -165,5 +166,5 @@ func (st *stream) release() {
 	st.session.copiedSize -= st.unsentBody.CopiedSize
 	st.unsentBody.Release()
 	st.session = nil
-	pool.freeStreams.Put(st)
+	pool.streams.Release(st.poolIndex)
 }
