@@ -122,7 +122,10 @@ func TestClusterWithUnrecordedLossOfStockSellsNothingUntilSalvage(t *testing.T) 
 				requireNoSaleOfExcess(t, c)
 			})
 			dumps, _ := dumpFixture(t, directory)
-			runSalvage(t, append(dumps, "--accept-unverified-transfers")...).restore(t, func(s shop) {
+			if name == "stock-release-2" {
+				dumps = requireUnverifiedTransfers(t, dumps)
+			}
+			runSalvage(t, dumps...).restore(t, func(s shop) {
 				s.requireTotals(7, 700)
 				s.buy("salvaged", 7, "")
 			})

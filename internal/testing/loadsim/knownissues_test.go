@@ -67,7 +67,7 @@ func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
 	for name, test := range map[string]struct {
 		loadFactor, minGoodputShare float64
 		isMet                       bool
-	}{"threefold": {3, 0.6, true}, "tenfold": {10, 0.8, false}} {
+	}{"threefold": {3, 0.85, true}, "tenfold": {10, 0.8, false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const heldRate, maxAttemptCount, maxRecoverySeconds = 4000, 6, 30
