@@ -28,8 +28,8 @@ func (g *Gateway) setLayout(next *layout.Layout) {
 	g.groups = groups
 	g.sharedGroups.Store(&groups)
 	for id, p := range g.listPending() {
-		// A creation first waits for the refusal of its copy, without which its count would be uncertain.
-		if g.groups[p.group].isRetired && (p.unrefusedCount == 0 || !isCreation(p.getOperation())) {
+		// A write without a key first waits for the refusal of its copy, without which its result would be uncertain.
+		if g.groups[p.group].isRetired && (p.unrefusedCount == 0 || !isCreation(p.getOperation()) && p.getOperation() != schema.PatchSKU) {
 			g.moveCall(id, p)
 		}
 	}

@@ -98,6 +98,8 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
+	// hasUnkeyedWrites is that of an UnkeyedWriter as of the last Flush.
+	hasUnkeyedWrites atomic.Bool
 	// isDiverged is final. Such a replica applies and saves nothing more.
 	isDiverged atomic.Bool
 	// isContested means that the replica has a conflict and no leader; see conflicts.go.
@@ -383,6 +385,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 		wakeAt = message.GetEarlier(wakeAt, r.checkpointAt)
 	}
 	r.publishReconciliation()
+	r.publishUnkeyedWrites(now)
 	r.publishStatus()
 	return wakeAt
 }

@@ -30,6 +30,8 @@ type transfer struct {
 	isVoluntary bool
 	// voluntaryTerm is the term of the last such transfer.
 	voluntaryTerm uint64
+	// handoverTicks is for how long prepareTransfer has delayed the next transfer.
+	handoverTicks int
 }
 
 // selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.
@@ -100,6 +102,9 @@ func (g *raftGroup) transferToAnyFollower() {
 }
 
 func (g *raftGroup) startTransfer(successorID uint64) {
+	if !g.prepareTransfer() {
+		return
+	}
 	g.logger.Info("transferring leadership", "to", g.host.FormatNodes(g.Members[successorID-1:successorID]),
 		"score", g.getScore(g.self), "successor_score", g.getScore(int(successorID)-1))
 	t := &g.transfer

@@ -237,6 +237,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		if c.leader != nil {
 			c.leader.observeFailpoint(now)
 		}
+	case replication.TransferPending:
+		reshardMachine{c}.PrepareChange(now)
 	case replication.Confirmation:
 		c.state.Confirmation = event
 	}

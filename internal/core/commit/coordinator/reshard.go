@@ -38,8 +38,12 @@ type drain struct {
 // unknown outcome. No other creation is decided before expiresAt.
 type termEnd struct{ startedAt, expiresAt time.Time }
 
-// maxTermEndDelay bounds that wait, and then the time for the commit of the command that ends the term.
-const maxTermEndDelay = 200 * time.Millisecond
+// HasUnkeyedWrites implements replication.UnkeyedWriter.
+func (c *Coordinator) HasUnkeyedWrites(now time.Time) bool {
+	return c.leader != nil && slices.ContainsFunc(c.leader.creations, func(t *transaction) bool {
+		return t.GetState() == scheduler.Decided || !now.Before(c.leader.termEnd.expiresAt)
+	})
+}
 
 // GetResharder is for an offline export and the simulator's checks.
 func (c *Coordinator) GetResharder() *reshard.Resharder { return c.resharder }
@@ -107,9 +111,8 @@ func (c reshardMachine) PrepareChange(now time.Time) (isPrepared bool) {
 	if now.After(l.termEnd.expiresAt) {
 		l.termEnd.startedAt = now
 	}
-	l.termEnd.expiresAt = now.Add(maxTermEndDelay)
-	return now.Sub(l.termEnd.startedAt) >= maxTermEndDelay ||
-		!slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.GetState() == scheduler.Decided })
+	l.termEnd.expiresAt = now.Add(replication.MaxHandoverDelay)
+	return now.Sub(l.termEnd.startedAt) >= replication.MaxHandoverDelay || !c.HasUnkeyedWrites(now)
 }
 
 func (c reshardMachine) CountTransactions() uint64 { return c.leader.attempts.GetNextSequence() }

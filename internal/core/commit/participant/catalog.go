@@ -3,6 +3,7 @@ package participant
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
@@ -19,13 +20,19 @@ func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
 }
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
-	if p.maintainer.GetPausedEpoch(p.now, p.leader.proposer) != 0 {
+	if p.maintainer.GetPausedEpoch(p.now, p.leader.proposer) != 0 || p.now.Before(p.leader.refusesWritersUntil) {
 		p.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again.
 		return
 	}
 	encoded := codec.AppendUint([]byte{command.CatalogWrite}, uint64(schema.NewVersion(p.random)))
 	p.leader.proposer.Propose(append(encoded, request...))
 	p.leader.writers = append(p.leader.writers, caller)
+}
+
+// HasUnkeyedWrites implements replication.UnkeyedWriter.
+func (p *Participant) HasUnkeyedWrites(time.Time) bool {
+	l := p.leader
+	return l != nil && (len(l.writers) > 0 || l.patchReadCount > 0 || l.catalogIndex > p.gate.GetWitnessedIndex())
 }
 
 func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) error {
@@ -59,8 +66,10 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	case request.Operation == schema.PatchSKU && request.Patch.OmitsStock:
 		p.respondToCatalogWrite(caller, &request, schema.Response{Body: patched.Append(nil)})
 	case request.Operation == schema.PatchSKU:
+		l := p.leader
+		l.patchReadCount++
 		p.readRow(request.Owner, func(response schema.Response) {
-			if response.Code == schema.NotLeader { // The gateway would take that to mean that the patch was not applied.
+			if l.patchReadCount--; response.Code == schema.NotLeader { // The gateway would take that to mean that the patch was not applied.
 				response.Code = schema.Unavailable
 			}
 			p.respondToCatalogWrite(caller, &request, response)

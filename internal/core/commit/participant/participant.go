@@ -89,6 +89,11 @@ type leadership struct {
 	witnessRequests     witnessRequests
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
+	// The answers to applied ones wait for patchReadCount reads, and for the witness of catalogIndex.
+	patchReadCount int
+	catalogIndex   uint64
+	// refusesWritersUntil follows a replication.TransferPending.
+	refusesWritersUntil time.Time
 	// loggedRows is the scratch space of proposeBatch.
 	loggedRows []byte
 	// queues has the values of queuesBySKU, in a deterministic order.
@@ -159,6 +164,9 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	p.now = now
 	if confirmation, isConfirmation := m.Event.(replication.Confirmation); isConfirmation {
 		p.state.Confirmation = confirmation
+	}
+	if _, isPending := m.Event.(replication.TransferPending); isPending && p.leader != nil {
+		p.leader.refusesWritersUntil = now.Add(replication.MaxHandoverDelay)
 	}
 	p.resharder.Receive(now, m)
 	switch messageType, reader := m.Open(); messageType {

@@ -53,6 +53,9 @@ func (p *Participant) respondToCatalogWrite(caller rpc.Caller, request *schema.R
 	for i := range request.Rows {
 		index = max(index, p.findUnwitnessedIndex(request.Rows[i].Name))
 	}
+	if p.leader != nil {
+		p.leader.catalogIndex = max(p.leader.catalogIndex, index)
+	}
 	p.gate.Respond(p.now, index, caller, response, schema.Unavailable)
 }
 
