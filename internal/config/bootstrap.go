@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -16,10 +17,13 @@ const (
 	bootstrapFileName   = "bootstrap.toml"
 	bootstrapFileHeader = "# Written by init, bootstrap and restore. Do not edit it:\n" +
 		"# it keeps them from forming a second, empty cluster when the nodes start without their disks.\n"
-	// permitFileName authorizes one bootstrap by its inode and ctime, which no copy or backup can reproduce.
+	// permitFileName authorizes one bootstrap by its identity, not its content; see getPermitID.
 	permitFileName = "bootstrap.permit"
 	permitContent  = "This file authorizes one bootstrap. Its copies do not.\n"
 )
+
+// bootIDPath changes only in tests.
+var bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // BootstrapState says on which disks the groups may be created.
 type BootstrapState string
@@ -77,15 +81,22 @@ func (c *Config) LoadBootstrapRecord() (record BootstrapRecord, err error) {
 // GetPermitPath returns the path of the file that authorizes the bootstrap.
 func (c *Config) GetPermitPath() string { return filepath.Join(c.Directory, permitFileName) }
 
+// getPermitID differs for a copy by the inode and the ctime, for a mounted snapshot by the device, and after the machine's
+// return to a snapshot by the boot. Opening for writing makes an overlay copy the file out of its image.
 func (c *Config) getPermitID() (string, error) {
-	var status unix.Stat_t
-	if err := unix.Lstat(c.GetPermitPath(), &status); err != nil {
-		return "", fmt.Errorf("stat %s: %w", c.GetPermitPath(), err)
+	file, err := os.OpenFile(c.GetPermitPath(), os.O_WRONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return "", err
 	}
-	return fmt.Sprintf("%d-%d", status.Ino, status.Ctim.Nano()), nil
+	var status unix.Stat_t
+	bootID, err := os.ReadFile(bootIDPath)
+	if err := errors.Join(err, unix.Fstat(int(file.Fd()), &status), file.Close()); err != nil {
+		return "", fmt.Errorf("identify %s: %w", c.GetPermitPath(), err)
+	}
+	return fmt.Sprintf("%d-%d-%d-%s", status.Dev, status.Ino, status.Ctim.Nano(), bytes.TrimSpace(bootID)), nil
 }
 
-// HasPermit reports whether this is the directory that Create has written, and no bootstrap has started from it.
+// HasPermit reports whether this is the directory that Create has written in this boot, and no bootstrap has started from it.
 func (c *Config) HasPermit(record BootstrapRecord) bool {
 	id, err := c.getPermitID()
 	return err == nil && id == record.PermitID

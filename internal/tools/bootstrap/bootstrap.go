@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -135,16 +136,19 @@ func (r *runner) recordDisks(ctx context.Context) error {
 // checkAuthorization takes the operator's word in a copy of the directory, which cannot know whether another one has been used.
 // The code is of these disks alone, so automation that repeats the command cannot confirm their replacements.
 func (r *runner) checkAuthorization() error {
+	if err := unix.Access(r.client.Config.Directory, unix.W_OK); err != nil {
+		return fmt.Errorf("cannot record the bootstrap in %s: %w", r.client.Config.Directory, err)
+	}
 	code := fmt.Sprintf("%012x", xxh3.HashString(fmt.Sprint(r.record.DiskIDs))>>16) // fmt sorts the keys.
 	if r.ConfirmedDisks == code || r.ConfirmedDisks == "" && r.client.Config.HasPermit(r.record) {
 		return nil
 	}
-	cause := r.client.Config.GetPermitPath() + " is missing, changed or a copy"
+	cause := r.client.Config.GetPermitPath() + " is missing, changed, a copy or from before a reboot"
 	if r.ConfirmedDisks != "" {
 		cause = fmt.Sprintf("the code %q is not that of the nodes' disks", r.ConfirmedDisks)
 	}
-	return fmt.Errorf("refusing to create groups: %s, so the cluster may have been bootstrapped on other disks. Run the command with the "+
-		"directory that init wrote. Or, if this cluster has never served, delete the permit there and add --confirm-disks %s", cause, code)
+	return fmt.Errorf("refusing to create groups: %s, so the cluster may have been bootstrapped on other disks. If this cluster has never "+
+		"served, delete any permit in the directory that init wrote, and run bootstrap or restore with --confirm-disks %s", cause, code)
 }
 
 // createGroups finishes once no replica is empty. A disk that has replaced a recorded one joins its groups by itself.

@@ -117,7 +117,8 @@ func (d *clusterDisks) describeRecord(record config.BootstrapRecord) string {
 	path := d.config.GetBootstrapPath()
 	switch record.State {
 	case config.BootstrapUnrecorded:
-		return path + " is missing, as in a node's export or an earlier release's directory, so the cluster may have been bootstrapped on other disks"
+		return path + " is missing, as in a node's export or an earlier release's directory, so the cluster may have been bootstrapped on other disks " +
+			"(a new cluster needs the directory that init wrote)"
 	case config.BootstrapStarted:
 		return "the bootstrap has started on other disks, according to " + path
 	}

@@ -25,7 +25,11 @@ The [argument](explicit-bootstrap.md#what-remains) said that the directory, the 
 
 **Cost.** A first bootstrap from a copy is refused too, and so is one after `chown -R`. That is inherent: of two equal copies, either both can bootstrap or neither.
 The way out is `--confirm-disks CODE`. The code is a hash of the present disks' IDs, so a script that keeps it cannot confirm their replacements. The original permit then still exists, and the message says to delete it.
-A handover that consumes it was rejected, because it needs a round trip to a machine that may be a finished CI job. A block-level snapshot of the operator's machine also keeps the permit.
+A handover that consumes it was rejected, because it needs a round trip to a machine that may be a finished CI job.
+
+**The first version was not enough.** An independent tester (a model) put the directory into an overlay's lower layer, as in a container image. That keeps the inode and the ctime, and each container deletes the permit only in its own layer, so it bootstrapped twice.
+A snapshot of the operator's machine would have too. The check now opens the file for writing, which makes an overlay copy it, and also compares the device and the boot ID. So a reboot between `init` and `bootstrap` needs the code as well.
+The mount's ID was rejected: it differs between two containers on one volume. A file system that is rolled back in place, without a reboot, still keeps the permit.
 
 `TestStaleDirectoryBootstrapsNoRebootedEmptyMachines` is the former expected failure, with real copies of both files.
 
