@@ -60,8 +60,8 @@ type groupState struct {
 	answeredAt instant
 	// timelyAt is when a write was last answered within admission.ClientTimeout, or 0.
 	timelyAt instant
-	// lateSuccessAt is when its leader last executed a call that had already completed.
-	lateSuccessAt instant
+	// availableAt is when its leader last executed a call that had already completed, or any while it reached all participants.
+	availableAt instant
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
 	pathDelay time.Duration
 	// leaderResponseCount is the number of messages with responses from its presumed leader.
@@ -101,7 +101,7 @@ type Gateway struct {
 	latePeriods     map[layout.NodeID]latePeriod
 	// limitedCredits has those whose limit is on.
 	limitedCredits []*admission.Credit
-	// lateRelayedSuccessAt is groupState.lateSuccessAt for relays, whose responses name no group.
+	// lateRelayedSuccessAt is groupState.availableAt for relays, whose responses name no group.
 	lateRelayedSuccessAt instant
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
@@ -306,6 +306,9 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	}
 	group := g.groups[p.group]
 	group.answeredAt = g.now
+	if header.ReachesParticipants && response.Code == schema.OK && p.priority >= admission.Write {
+		group.availableAt = g.now
+	}
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration
 	}

@@ -34,20 +34,20 @@ func (g *Gateway) observeLateResponse(from message.Port, id uint64, code schema.
 	switch {
 	case code != schema.OK:
 	case isReplica:
-		g.groups[group].lateSuccessAt = g.now
+		g.groups[group].availableAt = g.now
 	default:
 		g.lateRelayedSuccessAt = g.now
 	}
 }
 
-func (g *Gateway) hasLateSuccess(p *pendingCall, since instant) bool {
-	return max(g.groups[p.group].lateSuccessAt, g.lateRelayedSuccessAt) > since
+func (g *Gateway) wasAvailable(p *pendingCall, since instant) bool {
+	return max(g.groups[p.group].availableAt, g.lateRelayedSuccessAt) > since
 }
 
 // observeFailure takes a call that its client has given up, or that has waited for admission.MaxStallDuration.
 func (g *Gateway) observeFailure(p *pendingCall) {
 	s, start := &g.getFlow(p).stall, p.startedAt
-	if g.now-start < outageItemTimeout || g.hasLateSuccess(p, start) {
+	if g.now-start < outageItemTimeout || g.wasAvailable(p, start) {
 		return
 	}
 	if !g.isStalled(p) {
@@ -61,7 +61,7 @@ func (g *Gateway) observeFailure(p *pendingCall) {
 
 func (g *Gateway) isStalled(p *pendingCall) bool {
 	end := g.getFlow(p).stall.end
-	return end > 0 && g.now-end < outageMemory && !g.hasLateSuccess(p, end)
+	return end > 0 && g.now-end < outageMemory && !g.wasAvailable(p, end)
 }
 
 // hasOutage reports whether the calls of p's flow have failed for longer than they are expected to wait.
@@ -93,7 +93,7 @@ func (g *Gateway) getDeadline(p *pendingCall) instant {
 // checkAbandoned also ends a short timeout that would help no other item.
 func (g *Gateway) checkAbandoned(p *pendingCall) bool {
 	if p.hasShortTimeout && g.now > g.getDeadline(p) {
-		if p.submission.remainingCount < len(p.submission.Calls) {
+		if p.submission.remainingCount < len(p.submission.Calls) && g.hasOutage(p) {
 			return true
 		}
 		p.hasShortTimeout = false

@@ -10,7 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const healthyGroup, stalledGroup = 0, 1
@@ -182,18 +181,24 @@ func TestShortTimeoutsLastAsLongAsTheOutage(t *testing.T) {
 	}
 }
 
-func TestOneLongWaitShortensLaterBatchesAsExpected(t *testing.T) {
-	m := newTwoGroupModel()
-	m.submit(emptyCheckout, healthyGroup, stalledGroup)
-	m.run(3 * time.Second)
-	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
-	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
-	m.run(500 * time.Millisecond)
-	code := batch.Calls[1].Response.Code
-	if code != schema.Unavailable && code != schema.OK {
-		t.Fatalf("the slow item has the code %v", code)
+func TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable(t *testing.T) {
+	for reachesParticipants, expectedCode := range map[bool]schema.Code{true: schema.OK, false: schema.Unavailable} {
+		m := newTwoGroupModel()
+		m.servers[stalledGroup].SetReachesParticipants(reachesParticipants)
+		m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(3 * time.Second)
+		m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
+		slow := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(10 * time.Millisecond)
+		m.stalledGroupDelay = 0
+		m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(10 * time.Millisecond)
+		m.stalledGroupDelay = 350 * time.Millisecond
+		m.run(500 * time.Millisecond)
+		if code := slow.Calls[1].Response.Code; code != expectedCode {
+			t.Errorf("with reachesParticipants %t, the slow item has the code %v", reachesParticipants, code)
+		}
 	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "the slow item has timed out")
 }
 
 func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {

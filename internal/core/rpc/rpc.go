@@ -230,7 +230,7 @@ func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 // Responder batches a group's responses.
 type Responder struct {
 	batcher
-	needsRelay, hasOverdue bool
+	needsRelay, hasOverdue, reachesParticipants bool
 	// startedAt is the time of the first Flush.
 	startedAt     time.Time
 	nextMessageID uint64
@@ -241,7 +241,7 @@ const NeedsRelayOffset = 1 + messageIDSize
 
 // NewResponder returns a Responder that sends through outbox.
 func NewResponder(outbox message.Outbox) *Responder {
-	header := []byte{byte(message.Responses), NeedsRelayOffset + 1 + 2*8: 0}
+	header := []byte{byte(message.Responses), NeedsRelayOffset + 2 + 2*8: 0}
 	return &Responder{batcher: batcher{outbox: outbox, header: header}}
 }
 
@@ -253,6 +253,7 @@ func (r *Responder) Flush(now time.Time) {
 	r.nextMessageID = r.numberMessages(r.nextMessageID)
 	for i := range r.batches {
 		header := codec.AppendBool(codec.AppendBool(r.batches[i].payload[:NeedsRelayOffset], r.needsRelay), r.hasOverdue)
+		header = codec.AppendBool(header, r.reachesParticipants)
 		byteOrder.AppendUint64(byteOrder.AppendUint64(header, uint64(NewTimestamp(now))), uint64(now.Sub(r.startedAt)))
 	}
 	r.batcher.Flush()
@@ -289,7 +290,9 @@ type ResponseHeader struct {
 	NeedsRelay bool
 	// HasOverdue means that the leader serves later requests first, so these responses prove no earlier request lost.
 	HasOverdue bool
-	Clock      Timestamp
+	// ReachesParticipants means that an order group's leader can reach every group that its writes may need.
+	ReachesParticipants bool
+	Clock               Timestamp
 	// Uptime is at most the age of the sender's process. An earlier one may have executed a duplicate of an older request.
 	Uptime time.Duration
 }
@@ -297,7 +300,7 @@ type ResponseHeader struct {
 // ReadResponseHeader precedes ReadResponses.
 func ReadResponseHeader(reader *codec.Reader) ResponseHeader {
 	readFixedUint(reader) // the message's ID
-	return ResponseHeader{reader.ReadBool(), reader.ReadBool(), Timestamp(readFixedUint(reader)), time.Duration(readFixedUint(reader))}
+	return ResponseHeader{reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), Timestamp(readFixedUint(reader)), time.Duration(readFixedUint(reader))}
 }
 
 // ReadResponses yields the request IDs and responses that follow the header, up to the first malformed one.

@@ -111,9 +111,12 @@ func (s *Server) Flush(now time.Time) time.Time {
 	return wakeAt
 }
 
+// SetReachesParticipants sets ResponseHeader.ReachesParticipants.
+func (s *Server) SetReachesParticipants(reaches bool) { s.responder.reachesParticipants = reaches }
+
 // Close sends the waiting requests back to their gateways.
 func (s *Server) Close() {
-	s.responder.needsRelay, s.responder.hasOverdue = false, false
+	s.responder.needsRelay, s.responder.hasOverdue, s.responder.reachesParticipants = false, false, false
 	for request := range s.queue.All() {
 		s.responder.RespondCode(request.Caller, schema.NotLeader)
 	}

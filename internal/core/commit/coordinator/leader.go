@@ -96,6 +96,7 @@ func (l *leader) StartRead(read func(state.Reader), done func(isComplete bool)) 
 
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.openStreams(now)
+	l.server.SetReachesParticipants(l.attempts.AreAllReachable(now))
 	wakeAt = message.GetEarlier(l.server.Flush(now), l.gate.ExpireResponses(now))
 	l.startChunk(now)
 	l.serveDeferredKeyReads(now)

@@ -78,6 +78,16 @@ func (m *Manager) ListStreams() []*Stream { return m.streams }
 // GetStream requires that group is a participant.
 func (m *Manager) GetStream(group layout.GroupID) *Stream { return m.streamsByGroup[group] }
 
+// AreAllReachable reports whether every stream is.
+func (m *Manager) AreAllReachable(now time.Time) bool {
+	for _, s := range m.streams {
+		if !s.IsReachable(now) {
+			return false
+		}
+	}
+	return true
+}
+
 // FindUnreachablePayment returns a payment group's stream if none is reachable, and otherwise nil.
 func (m *Manager) FindUnreachablePayment(now time.Time) (unreachable *Stream) {
 	for _, s := range m.streams {
