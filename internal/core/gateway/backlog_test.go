@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -42,5 +45,15 @@ func TestOvertakenCallIsResentOnlyToAnotherNode(t *testing.T) {
 		if isResent := m.resendCount > 0; isResent == isLocal {
 			t.Errorf("with isLocal %t, the call was resent %d times", isLocal, m.resendCount)
 		}
+	}
+}
+
+func TestGatewayWithoutLeaderBoundsItsPendingCalls(t *testing.T) {
+	const maxPendingCount = 270_000
+	m := newQueueModel()
+	m.gateway.round.requester = rpc.NewRequester(message.Outbox{Sender: senderFunc(func(message.Message) {})}, rand.New(rand.NewPCG(1, 1)))
+	m.run(time.Second, 400, 0)
+	if count := m.gateway.CountPending(); count > maxPendingCount || m.earlyShedCount < 400_000-maxPendingCount {
+		t.Errorf("%d calls are pending and %d were refused undecoded, expected at most %d pending", count, m.earlyShedCount, maxPendingCount)
 	}
 }
