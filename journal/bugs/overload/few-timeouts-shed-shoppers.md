@@ -9,4 +9,4 @@ A gateway took that for an overload however few calls it had, limited itself to 
 
 **Cost.** An overload that is spread over so many gateways that each has fewer is limited only by the leaders' own 429s.
 
-**Test.** `TestTimeoutsOfFewShoppersShedNothing`.
+**Test.** `TestTimeoutsLimitGatewayOnlyWithLateAnswers`.

@@ -6,4 +6,8 @@
 
 **Rejected.** Ending the outage at any answer of the group. An order group also answers while one of its payment groups is down, and every batch would then wait 5 s for those items.
 
-**Test.** `TestOneLongWaitShortensLaterBatchesAsExpected`, expected to fail. The bug is open. A late success ends the outage, and a batch of only such items has no short timeout.
+**Fix.** An order group's responses say whether its leader reaches all participants. An answered write with that flag ends the outage, also for the items that already wait.
+
+**Cost.** A batch with an item that waits for a row in doubt now waits with it. A gateway that gets no other answer from the group still shortens the next timeouts.
+
+**Test.** `TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable`.
