@@ -13,7 +13,7 @@ const largeMachineCoreCount = 24
 func (c *devCommand) selectGroupCounts(coreCount int) config.GroupCounts {
 	counts := config.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups}
 	if counts == (config.GroupCounts{}) && c.OrderNodes == layout.ReplicaCount && c.PaymentNodes == layout.ReplicaCount && coreCount >= largeMachineCoreCount {
-		return config.GroupCounts{OrderGroups: 6, InventoryGroups: 2, PaymentGroups: 2}
+		return config.GroupCounts{OrderGroups: 6, InventoryGroups: 2, PaymentGroups: 3}
 	}
 	return counts
 }

@@ -12,7 +12,7 @@ func TestDevAdaptsOnlyDefaultGroupCountsToMachine(t *testing.T) {
 		coreCount int
 		expected  config.GroupCounts
 	}{
-		{devCommand{OrderNodes: 5, PaymentNodes: 5}, 32, config.GroupCounts{OrderGroups: 6, InventoryGroups: 2, PaymentGroups: 2}},
+		{devCommand{OrderNodes: 5, PaymentNodes: 5}, 32, config.GroupCounts{OrderGroups: 6, InventoryGroups: 2, PaymentGroups: 3}},
 		{devCommand{OrderNodes: 5, PaymentNodes: 5}, 16, config.GroupCounts{}},
 		{devCommand{OrderNodes: 10, PaymentNodes: 5}, 32, config.GroupCounts{}},
 		{devCommand{OrderNodes: 5, PaymentNodes: 5, InventoryGroups: 3}, 32, config.GroupCounts{InventoryGroups: 3}},

@@ -31,3 +31,6 @@ func (e *Estimator) GetResendTimeout() time.Duration {
 	const minTimeout, maxTimeout = 100 * time.Millisecond, time.Second
 	return min(max(2*e.mean, minTimeout), maxTimeout)
 }
+
+// GetDeviation returns the mean deviation of the samples.
+func (e *Estimator) GetDeviation() time.Duration { return e.deviation }

@@ -7,10 +7,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// A round whose calls are unanswered lasts 1/roundsPerLatency of their latency, from message.RoundInterval up to
+// A round whose calls are unanswered lasts 1/roundsPerLatency of their latency, from minRoundInterval up to
 // maxRoundInterval. A leader reads the requests of every gateway separately, so a slow one needs longer rounds.
+// A steady latency is distance and not load, so it counts only up to maxDeviationCount times its deviation.
 const (
 	roundsPerLatency   = 10
+	maxDeviationCount  = 12
+	minRoundInterval   = 5 * message.RoundInterval / 8
 	maxRoundInterval   = 3 * message.RoundInterval
 	latencyDecayRounds = 64
 )
@@ -38,7 +41,8 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 		r.removeCall(p)
 		p.roundNumber = r.number + 1
 		r.heldCount++
-		r.latency = max(r.latency, g.getFlow(p).roundTrip.GetMean())
+		roundTrip := &g.getFlow(p).roundTrip
+		r.latency = max(r.latency, min(roundTrip.GetMean(), maxDeviationCount*roundTrip.GetDeviation()))
 	}
 	return r.requester
 }
@@ -57,7 +61,7 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	}
 	r.requester.Flush()
 	r.number++
-	interval := min(max(r.latency/roundsPerLatency, message.RoundInterval), maxRoundInterval)
+	interval := min(max(r.latency/roundsPerLatency, minRoundInterval), maxRoundInterval)
 	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(interval)
 	r.latency -= r.latency / latencyDecayRounds
 	return true

@@ -81,3 +81,16 @@ A quiet 32-core machine, 4 million accounts, one run of 10 s each; p50/p99 in ms
 
 The grid was meant to let groups share socket writes, and saved none. On a crowded machine 4 ms cost 10% more CPU, and 2 ms saturated the leader's shared thread, which made p99 worse.
 Only threads other than the shared one use 4 ms, because a node with one thread saves much by longer rounds.
+
+## A gateway tells distance from load
+
+With 6 ms between zones, a tenth of the latency made a gateway's round 2.5 ms, although nothing was loaded. Real processes, 15,000/s to random nodes, one run each on two quiet hosts:
+p50 was 25.1 and 26.1 ms, and 23.8 and 25.3 ms with fixed rounds of 1 and 1.25 ms, at equal CPU time. Simulated, HTTP/1.1 to random nodes, p50/p99 in ms:
+
+| Rule | 15,000/s, a machine per node | 10,000/s on two cores | 11,000/s on two cores |
+|---|---|---|---|
+| A tenth of the latency, at least 2 ms | 15.1/21 | 27.4/40 | 32.7/57 |
+| A seventh of what exceeds 16 ms, at least 1.5 ms | 13.8/19 | 29.2/43 | 67.7/102 |
+| **A tenth of the latency, or of 12 deviations if that is less; at least 1.25 ms** | 13.6/19 | 27.1/40 | 30.9/47 |
+
+Forty simulated small machines use 3% more CPU at 50,000/s, for the same latency.

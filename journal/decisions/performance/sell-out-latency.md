@@ -86,3 +86,16 @@ with at most 0.1% steal time. So the release, too, stalls without a fault at tha
 - Three of the six sell-outs at 50,000/s, of both builds, had about 25,000 errors, which seemed to be reads shed as the stock ran out. Their details were not kept. A later run on the crowded machine had 92,393,
   all of them reads that `bench` did not send, because 50,000 were in flight. They began 1.2 s before the sell-out, while 4,000 to 14,000 of the generator's goroutines were runnable on its nine processors.
   The votes show that the sell-out itself ends within 20 to 35 ms. The generator is unchanged.
+
+## Positions that do not wait for a round
+
+Sending the position at once failed above for its syncs. With 128 attempts in progress, a payment group syncs continuously anyway, so from there on it is sent at once, with whatever prepares wait.
+A quiet 32-core machine, one run of 10 to 12 s each. The host's steal time varied, so only the mean latency of declines over that of commits compares well.
+
+| Load | Waiting for the round | At once |
+|---|---|---|
+| Retail at 270,000/s: a decline's extra latency | 10.1 and 10.3 ms at two nodes | 8.7 and 8.7 ms |
+| The same: p50/p99; µs per checkout; steal time | 27.6/58; 57; 4.5% | 27.1/55; 59; 4.7% |
+| Sell-out at 180,000/s | 30.5/56; 54; 5.7% | 24.8/45; 54; 0.4% |
+
+It costs on two simulated cores: p99 rose from 33.7 to 35.1 ms in a sell-out at 60,000/s, and from 35.3 to 37.2 ms with 30% declines at 45,000/s.

@@ -60,3 +60,17 @@ Quiet 32-vCPU machines, without profile-guided optimization, 15 to 20 s per run;
 With 6/2/2 no loop limits the rate before the machine's cores do, and the low rate costs the same. `dev` chooses it from 24 cores on.
 `init` keeps 4/1/4: it does not know the machines, a second inventory group adds a branch to a sixth of the carts, and two payment groups leave fewer leaders to spread.
 On two crowded cores at 35,000/s, 1/1/1 cost 53.5 µs against 56.0 and 55.0, and overloaded in its second run, so `dev` does not choose fewer groups on small machines.
+
+## A third payment group
+
+With 16 million accounts and a read per checkout, two payment leaders' threads delayed their votes, and a decline waits for that group twice. The retail mix at 270,000/s on a quiet 32-core machine, one run each:
+
+| Groups | Accounts; seconds | p50/p99, ms | Reads' p99 | A payment batch's mean/p99, ms | µs per checkout |
+|---|---|---|--:|---|--:|
+| 6/2/2 | 4 million; 10 | 28.9/59 | 40 | 8.2/17 | 59 |
+| 6/2/3 | | 26.9/52 | 36 | 7.4/16 | 56 |
+| 8/2/4 | | 33.3/68 | 47 | 9.6/22 | 61 |
+| 6/2/2, with rounds of 4 ms | 16 million; 30 | 27.1/55 | 46 | 9.8/20 | 62 |
+| **6/2/3**, with those and [eager positions](../performance/sell-out-latency.md#positions-that-do-not-wait-for-a-round) | | 23.3/45 | 38 | 7.6/14 | 64 |
+
+`dev` now chooses 6/2/3. Eight order groups make more messages for the order leader's shared thread, which is 85% busy.

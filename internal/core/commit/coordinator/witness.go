@@ -22,6 +22,10 @@ import (
 // position for any length of time (journal/decisions/recovery/witnessed-writes.md).
 const heartbeatInterval = 500 * time.Millisecond
 
+// eagerWitnessAttemptCount is the concurrency from which a position does not wait for the next round. The payment group then
+// syncs continuously anyway (journal/decisions/performance/sell-out-latency.md).
+const eagerWitnessAttemptCount = 128
+
 // heartbeat is a leader's state for its periodic log entry.
 type heartbeat struct {
 	dueAt time.Time
@@ -83,12 +87,12 @@ func (l *leader) deliverWhenWitnessed(now time.Time, sequence uint64, deliver fu
 // flushPositions starts the batches that only carry this group's position. Its result is as for Flush.
 func (l *leader) flushPositions(now time.Time) (wakeAt time.Time) {
 	for _, s := range l.streams {
-		index := l.heartbeat.index
-		if s.IsPayment() {
-			index = max(index, l.gate.GetRequiredIndex())
-		}
-		if s.positions.sentIndex < index && s.IsReachable(now) {
+		isAwaited := s.IsPayment() && s.positions.sentIndex < l.gate.GetRequiredIndex()
+		if (isAwaited || s.positions.sentIndex < l.heartbeat.index) && s.IsReachable(now) {
 			s.AddItem(now, s.appendPosition(nil))
+			if attemptCount, _ := l.attempts.CountUnapplied(); isAwaited && attemptCount >= eagerWitnessAttemptCount {
+				s.SendBatch(now)
+			}
 		}
 	}
 	if h := &l.heartbeat; !now.Before(h.dueAt) {
