@@ -31,6 +31,11 @@ const (
 	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
 	// fifth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
 	minExpiryWindow, maxExpiryWindow = 384, 4096
+	// Expiries start evenly, at a rate per second that grows with the square of their delay and is lateExpiryRate at
+	// maxExpiryDelay. A whole window at once would fill a thread that the node's groups still share, and delay its clients.
+	minExpiryRate, lateExpiryRate = 2000, 200_000
+	// maxExpiryCredit is the unused time that the pacing makes up for. It spans a long round.
+	maxExpiryCredit = 12 * time.Millisecond
 	// expiryPageSize amortizes the start of a read, which the store abandons and repeats in the background if it is long.
 	expiryPageSize     = 1024
 	maxExpiryScanCount = 20_000
@@ -59,6 +64,8 @@ type expirer struct {
 
 	isReading       bool
 	readAt, retryAt time.Time
+	// startAt is when the next expiry may start.
+	startAt time.Time
 	// queued has the releases of the last page that wait for the window. The next read starts when it is empty.
 	// The first of them expired at queuedFrom.
 	queued     [][]byte
@@ -161,12 +168,18 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 		e.running = e.running[1:]
 	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
-	window := getExpiryWindow(groupTime - min(dueAt, e.queuedFrom, groupTime))
-	for ; len(e.queued) > 0 && len(e.running) < window; e.queued = e.queued[1:] {
+	window, spacing := getExpiryLimits(groupTime - min(dueAt, e.queuedFrom, groupTime))
+	if earliest := now.Add(-maxExpiryCredit); e.startAt.Before(earliest) {
+		e.startAt = earliest
+	}
+	for ; len(e.queued) > 0 && len(e.running) < window && !e.startAt.After(now); e.queued = e.queued[1:] {
+		e.startAt = e.startAt.Add(spacing)
 		l.startExpiry(now, e.queued[0], e.endedSinceRead)
 	}
 	isRetryDue := e.retry != nil || e.needsRetry && !now.Before(e.retryAt)
 	switch {
+	case len(e.queued) > 0 && len(e.running) < window:
+		return e.startAt.Add(time.Millisecond)
 	case len(e.queued) > 0:
 		return e.running[0].startedAt.Add(expiryRetryInterval)
 	case now.Before(e.readAt):
@@ -187,8 +200,10 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	return now.Add(time.Millisecond) // The read may have finished already.
 }
 
-func getExpiryWindow(lateMilliseconds int64) int {
-	return int(min(minExpiryWindow+5*minExpiryWindow*lateMilliseconds/maxExpiryDelay.Milliseconds(), maxExpiryWindow))
+// getExpiryLimits returns the most running expiries, and the time between two starts.
+func getExpiryLimits(lateMilliseconds int64) (window int, spacing time.Duration) {
+	lateness := float64(lateMilliseconds) / float64(maxExpiryDelay.Milliseconds())
+	return int(min(minExpiryWindow*(1+5*lateness), maxExpiryWindow)), time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
 }
 
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
