@@ -50,8 +50,8 @@ func getMemoryPercent(getContainerLimit memlimit.Provider) int {
 }
 
 // limitMemory gives the Go heap what the stores leave of the resident limit, until ctx ends, unless GOMEMLIMIT is set.
-// It keeps minHeapGoal resident while isPrefaulting returns true.
-func limitMemory(ctx context.Context, isPrefaulting func() bool) error {
+// It keeps minHeapGoal resident once prefault has started.
+func limitMemory(ctx context.Context, prefault *prefaultState) error {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
@@ -63,12 +63,12 @@ func limitMemory(ctx context.Context, isPrefaulting func() bool) error {
 		if os.Getenv("GOGC") != "" {
 			return
 		}
-		pacer.isPrefaulting = isPrefaulting() && pacer.heapLimit >= 2*minHeapGoal
+		pacer.isPrefaulting = prefault.isStarted.Load() && pacer.heapLimit >= 2*minHeapGoal
 		liveBytes, scannableBytes, allocatedBytes := readHeapBytes()
 		recentBytes := allocatedBytes - pacer.allocatedBytes
 		debug.SetGCPercent(pacer.computeGCPercent(liveBytes, scannableBytes, allocatedBytes))
 		if pacer.isPrefaulting {
-			pacer.allocatedBytes += prefaultHeap(ctx, recentBytes)
+			pacer.allocatedBytes += prefaultHeap(func() bool { return !prefault.isPaused.Load() && ctx.Err() == nil }, recentBytes)
 		}
 	})
 	if err != nil {

@@ -30,7 +30,7 @@ func TestHeapLimitIsSetOnlyWithoutGOMEMLIMIT(t *testing.T) {
 	cancel()
 	for _, value := range []string{"off", ""} {
 		t.Setenv("GOMEMLIMIT", value)
-		if err := limitMemory(ctx, func() bool { return false }); err != nil {
+		if err := limitMemory(ctx, new(prefaultState)); err != nil {
 			t.Fatal(err)
 		}
 		if limit := debug.SetMemoryLimit(-1); (limit <= maxResidentLimit) != (value == "") {

@@ -61,6 +61,7 @@ type node struct {
 	self        config.Node
 	coreCount   int
 	utilization utilizationMeter
+	prefault    prefaultState
 	// generations holds the highest generation of each node that was known at the start.
 	generations layout.Generations
 
@@ -134,7 +135,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
-		if err := limitMemory(actorContext, n.isWorthPrefaulting); err != nil {
+		if err := limitMemory(actorContext, &n.prefault); err != nil {
 			n.Logger.Warn("the heap has no limit", "error", err)
 		}
 	})

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,21 +19,23 @@ const (
 	// minPrefaultDataBytes of rows distinguish a cluster that may get a peak from a trial, which stays small.
 	minPrefaultDataBytes  = 512 << 10
 	prefaultCheckInterval = 250 * time.Millisecond
-	maxPrefaultStepBytes  = 96 << 20
+	contentionWindow      = 100 * time.Millisecond
+	// maxQuietEntryRate is the index entries per second of about a thousand checkouts.
+	maxQuietEntryRate    = 2000
+	maxPrefaultStepBytes = 96 << 20
 	// minAllocatedBytes per sample fill minHeapGoal within 2 minutes. After that time the runtime would collect anyway,
 	// and release the pages that the cycle had not used.
 	minAllocatedBytes = 2 << 20
 )
 
-func (n *node) isWorthPrefaulting() bool {
-	if !hasMemoryForEachNode(n.config.CountColocated(n.self)) {
-		return false
-	}
-	var dataBytes int64
+// prefaultState is what prefaultMemory tells the pacer of the heap.
+type prefaultState struct{ isStarted, isPaused atomic.Bool }
+
+func (n *node) sumStores(getValue func(*hostedStore) int64) (sum int64) {
 	for _, s := range n.stores {
-		dataBytes += int64(s.byteCount.Load()) + s.GetUnsavedSize()
+		sum += getValue(s)
 	}
-	return dataBytes >= minPrefaultDataBytes
+	return sum
 }
 
 // hasMemoryForEachNode is false on a machine with so many nodes that they cannot all have a peak.
@@ -42,18 +45,66 @@ func hasMemoryForEachNode(nodeCount int) bool {
 }
 
 func (n *node) prefaultMemory(ctx context.Context) {
-	for !n.isWorthPrefaulting() {
+	if !hasMemoryForEachNode(n.config.CountColocated(n.self)) {
+		return
+	}
+	for n.sumStores(func(s *hostedStore) int64 { return int64(s.byteCount.Load()) + s.GetUnsavedSize() }) < minPrefaultDataBytes {
 		if background.Sleep(ctx, prefaultCheckInterval) != nil {
 			return
 		}
 	}
-	offheap.CollapseProgram(ctx)
-	offheap.PrefaultChunks(ctx)
+	readIdleTime, _ := openIdleClock()
+	meter := contentionMeter{
+		readIdleTime: readIdleTime, readCPUTime: func() time.Duration { return readCPUTime() / time.Duration(availableCoreCount) },
+		countEntries: func() int64 { return n.sumStores(func(s *hostedStore) int64 { return s.CountUnsavedEntries() }) },
+	}
+	waitForCores := func() bool {
+		for meter.isContended(time.Now()) {
+			if n.prefault.isPaused.Store(true); background.Sleep(ctx, prefaultCheckInterval) != nil {
+				return false
+			}
+		}
+		n.prefault.isPaused.Store(false)
+		n.prefault.isStarted.Store(true)
+		return ctx.Err() == nil
+	}
+	offheap.CollapseProgram(waitForCores)
+	offheap.PrefaultChunks(waitForCores)
 	for _, s := range n.stores {
 		if s.group.Kind == layout.Order || s.group.Kind == layout.Payment { // The others write little.
-			s.PrefaultBuffers()
+			s.PrefaultBuffers(waitForCores)
 		}
 	}
+}
+
+// contentionMeter tells whether a prefault would take CPU time from checkouts. They then touch only the pages that they need.
+type contentionMeter struct {
+	// The clocks are per core. readIdleTime may be nil.
+	readIdleTime, readCPUTime func() time.Duration
+	countEntries              func() int64
+
+	sampledAt         time.Time
+	idleTime, cpuTime time.Duration
+	entryCount        int64
+	isClear           bool
+}
+
+// isContended is true until two samples show otherwise.
+func (m *contentionMeter) isContended(now time.Time) bool {
+	elapsed := now.Sub(m.sampledAt)
+	if elapsed < contentionWindow {
+		return !m.isClear
+	}
+	previous := *m
+	m.sampledAt, m.cpuTime, m.entryCount = now, m.readCPUTime(), m.countEntries()
+	hasSpareCores := m.cpuTime-previous.cpuTime < elapsed/2
+	if m.readIdleTime != nil {
+		m.idleTime = m.readIdleTime()
+		hasSpareCores = hasSpareCores && m.idleTime-previous.idleTime > elapsed/2
+	}
+	addedCount := m.entryCount - previous.entryCount // A checkpoint makes it negative.
+	m.isClear = !previous.sampledAt.IsZero() && (hasSpareCores || addedCount >= 0 && float64(addedCount) < maxQuietEntryRate*elapsed.Seconds())
+	return !m.isClear
 }
 
 func readResidentHeapBytes() (residentBytes int64) {
@@ -66,11 +117,11 @@ func readResidentHeapBytes() (residentBytes int64) {
 }
 
 // prefaultHeap keeps minHeapGoal resident, after recentBytes of allocations in this sample. It returns what it has allocated.
-func prefaultHeap(ctx context.Context, recentBytes int64) (garbageBytes int64) {
+func prefaultHeap(mayContinue offheap.Gate, recentBytes int64) (garbageBytes int64) {
 	// A collection starts before the goal.
-	if residentBytes := readResidentHeapBytes(); residentBytes < minHeapGoal*3/4 {
+	if residentBytes := readResidentHeapBytes(); residentBytes < minHeapGoal*3/4 && mayContinue() {
 		garbageBytes = min(minHeapGoal*7/8-residentBytes, maxPrefaultStepBytes)
-		offheap.PrefaultHeap(ctx, int(garbageBytes))
+		offheap.PrefaultHeap(mayContinue, int(garbageBytes))
 	} else {
 		garbageBytes = max(minAllocatedBytes-recentBytes, 0)
 		offheap.CycleHeap(int(garbageBytes))

@@ -1,7 +1,6 @@
 package offheap
 
 import (
-	"context"
 	"sync"
 	"unsafe"
 
@@ -37,12 +36,12 @@ func (p *chunkPool) mapRegion() {
 }
 
 // PrefaultChunks moves the first chunks, which have the hottest rows, to huge pages.
-func PrefaultChunks(ctx context.Context) {
+func PrefaultChunks(mayContinue Gate) {
 	pool.mutex.Lock()
 	pool.mapRegion()
 	region := pool.region
 	pool.mutex.Unlock()
-	Prefault(ctx, region[:4*HugePageSize])
+	Prefault(mayContinue, region[:4*HugePageSize])
 }
 
 func (p *chunkPool) takeChunk() (chunk unsafe.Pointer) {

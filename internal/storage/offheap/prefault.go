@@ -1,7 +1,6 @@
 package offheap
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"reflect"
@@ -26,6 +25,9 @@ const (
 // heapAnchor is one of the first objects of the heap, which grows upward.
 var heapAnchor = reflect.New(reflect.TypeFor[int]()).Pointer()
 
+// Gate is called before each page of a prefault. It may wait, and returns false to end the prefault.
+type Gate func() bool
+
 // addressRange is memory that no slice may cover.
 type addressRange struct{ start, end uintptr }
 
@@ -34,24 +36,25 @@ func getRange(memory []byte) addressRange {
 	return addressRange{start, start + uintptr(len(memory))}
 }
 
-// advisePages gives each whole huge page each advice in turn, with a part of a core, until ctx ends.
+// advisePages gives each whole huge page each advice in turn, with a part of a core, while mayContinue allows it.
 // No advice may change the contents. The kernel may lack or refuse any, which costs only speed.
-func (r addressRange) advisePages(ctx context.Context, advices ...uintptr) {
-	startedAt := time.Now()
-	for page := (r.start + HugePageSize - 1) &^ (HugePageSize - 1); page+HugePageSize <= r.end && ctx.Err() == nil; page += HugePageSize {
+func (r addressRange) advisePages(mayContinue Gate, advices ...uintptr) {
+	var workTime time.Duration
+	for page := (r.start + HugePageSize - 1) &^ (HugePageSize - 1); page+HugePageSize <= r.end && mayContinue(); page += HugePageSize {
+		startedAt := time.Now()
 		for _, advice := range advices {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, HugePageSize, advice)
 		}
-		if delay := sleepFactor * time.Since(startedAt); delay >= minSleep {
-			time.Sleep(min(delay, maxSleep))
-			startedAt = time.Now()
+		if workTime += time.Since(startedAt); sleepFactor*workTime >= minSleep {
+			time.Sleep(min(sleepFactor*workTime, maxSleep))
+			workTime = 0
 		}
 	}
 }
 
 // Prefault is PopulateHugePages for memory that is not needed yet. It also replaces the small pages that are in use.
-func Prefault(ctx context.Context, memory []byte) {
-	getRange(memory).advisePages(ctx, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE)
+func Prefault(mayContinue Gate, memory []byte) {
+	getRange(memory).advisePages(mayContinue, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE)
 	runtime.KeepAlive(memory)
 }
 
@@ -64,20 +67,20 @@ func CycleHeap(size int) {
 }
 
 // PrefaultHeap extends the Go heap by size bytes of garbage, and moves it to huge pages up to there.
-func PrefaultHeap(ctx context.Context, size int) {
+func PrefaultHeap(mayContinue Gate, size int) {
 	garbage := make([]byte, size)
 	pages := getRange(garbage)
 	if heapStart := heapAnchor &^ (HugePageSize - 1); heapStart < pages.start && pages.end-heapStart <= maxHeapSpan {
 		pages.start = heapStart
 	}
 	// Without the last advice, the kernel would refill the pages that the runtime releases.
-	pages.advisePages(ctx, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE, unix.MADV_NOHUGEPAGE)
+	pages.advisePages(mayContinue, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE, unix.MADV_NOHUGEPAGE)
 	runtime.KeepAlive(garbage)
 }
 
 // CollapseProgram moves the executable's code and constants to huge pages, which all its processes share.
 // A loop that wakes for a small batch otherwise spends much of its time on TLB misses for them.
-func CollapseProgram(ctx context.Context) {
+func CollapseProgram(mayContinue Gate) {
 	maps, _ := os.ReadFile("/proc/self/maps") // Without it, the pages stay small.
 	var firstInode uint64
 	var previous addressRange
@@ -97,7 +100,7 @@ func CollapseProgram(ctx context.Context) {
 			_, _, _ = unix.Syscall(unix.SYS_MPROTECT, previous.start, headerSize, unix.PROT_READ|unix.PROT_EXEC)
 			r.start = previous.start
 		}
-		r.advisePages(ctx, unix.MADV_COLLAPSE)
+		r.advisePages(mayContinue, unix.MADV_COLLAPSE)
 		previous = r
 	}
 }

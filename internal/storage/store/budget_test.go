@@ -41,7 +41,7 @@ func TestRowCacheShrinksAndGrowsWithoutLosingWrites(t *testing.T) {
 
 func TestCheckpointsReuseTwoBuffersUnlessReadHoldsOne(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), Options{})
-	store.PrefaultBuffers()
+	store.PrefaultBuffers(func() bool { return true })
 	resume, isRead := make(chan struct{}), false
 	for i, table := range []state.Table{state.Charges, state.Outcomes, state.Charges, state.Outcomes, state.Charges} {
 		if isPermanent := slices.Contains(store.permanentBuffers[:], store.active); isPermanent != (i != 4) {

@@ -61,18 +61,16 @@ func (s *Store) releaseBuffer(buffer *writeBuffer) {
 	}
 }
 
-// PrefaultBuffers starts to make the write buffers resident, so that the first peak does not pay for their page faults.
-func (s *Store) PrefaultBuffers() {
-	s.startTask(func() {
-		for _, buffer := range s.permanentBuffers {
-			s.directory.prefaultMutex.Lock()
-			offheap.Prefault(s.ctx, buffer.arena.GetMemory()[:s.getKeptSize()])
-			s.directory.prefaultMutex.Unlock()
-		}
-		s.sorterMutex.Lock()
+// PrefaultBuffers makes the write buffers resident, so that the first peak does not pay for their page faults.
+// It must return before the store closes.
+func (s *Store) PrefaultBuffers(mayContinue offheap.Gate) {
+	for _, buffer := range s.permanentBuffers {
+		offheap.Prefault(mayContinue, buffer.arena.GetMemory()[:s.getKeptSize()])
+	}
+	if mayContinue() && s.sorterMutex.TryLock() {
 		defer s.sorterMutex.Unlock()
 		s.sorter.Reserve(s.directory.budget.bufferSize / usualCheckoutSize)
-	})
+	}
 }
 
 // setBuffers replaces the buffers, without changing their reference counts. frozen may be nil.

@@ -28,6 +28,7 @@ func (s *Store) startBuffer(frozen *writeBuffer) {
 // NeedsCheckpoint implements state.Store. While a checkpoint is late, the buffer may exceed its size by half.
 func (s *Store) NeedsCheckpoint() bool {
 	s.activeSize.Store(int64(s.active.size))
+	s.activeEntryCount.Store(int64(s.active.tables[state.KeyIndex].CountRows() + s.active.tables[state.CustomerIndex].CountRows()))
 	if !s.isSaving {
 		return s.active.size >= s.checkpointSize
 	}
@@ -42,6 +43,9 @@ func (s *Store) HurryCheckpoints() {
 
 // GetUnsavedSize returns about the bytes written since the last checkpoint started.
 func (s *Store) GetUnsavedSize() int64 { return s.activeSize.Load() }
+
+// CountUnsavedEntries is GetUnsavedSize for the entries of indexes. Each checkout adds some, and an import hardly any.
+func (s *Store) CountUnsavedEntries() int64 { return s.activeEntryCount.Load() }
 
 // IsSaving implements state.Store.
 func (s *Store) IsSaving() bool { return s.isSaving }

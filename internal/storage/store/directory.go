@@ -87,8 +87,6 @@ type Directory struct {
 
 	background *background.Budget
 	remover    *remover
-	// prefaultMutex lets one buffer at a time be prefaulted.
-	prefaultMutex sync.Mutex
 	// filterSize is the memory that the filters of all stores take.
 	filterSize atomic.Int64
 	// reservedSize is the most that the running merges and migrations write.

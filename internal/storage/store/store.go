@@ -44,10 +44,10 @@ type Store struct {
 	saveError error
 	// isSaveUrgent ends the pacing of the current checkpoint, and isNextSaveUrgent that of the next one.
 	isSaveUrgent, isNextSaveUrgent atomic.Bool
-	// activeSize is the size of active at the last call of NeedsCheckpoint.
-	activeSize  atomic.Int64
-	sorterMutex sync.Mutex
-	sorter      memtable.Sorter
+	// activeSize and activeEntryCount describe active at the last call of NeedsCheckpoint.
+	activeSize, activeEntryCount atomic.Int64
+	sorterMutex                  sync.Mutex
+	sorter                       memtable.Sorter
 
 	// loadCount counts the running loads. blockedLoads need damaged data, and are repeated on the next version.
 	loadCount    int
