@@ -105,11 +105,16 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 			n.startPoll(func() { n.probe("/readyz") })
 		}
 	}
-	groups, refreshCount := c.listGroups(), 0
+	groups, activeCount, refreshCount := c.listGroups(), 0, 0
+	for _, group := range groups {
+		if group.budget.HasCalls() {
+			activeCount++
+		}
+	}
 	for i := range groups {
 		group := groups[(i+tick*maxRefreshesPerTick)%len(groups)]
 		isBusy = isBusy || group.budget.HasCalls()
-		c.retryCalls(now, group, isClosed)
+		c.retryCalls(now, group, activeCount, isClosed)
 		if isClosed || c.config.DisableRouting || refreshCount == maxRefreshesPerTick {
 			continue
 		}
@@ -121,8 +126,8 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 	return isBusy
 }
 
-func (c *Client) retryCalls(now time.Duration, group *replicaGroup, isClosed bool) {
-	retried, ended := group.budget.TakeCalls(now, isClosed)
+func (c *Client) retryCalls(now time.Duration, group *replicaGroup, activeCount int, isClosed bool) {
+	retried, ended := group.budget.TakeCalls(now, activeCount, isClosed)
 	for _, call := range retried {
 		call.startAttempt(c.selectTarget(group, call.node))
 	}

@@ -19,7 +19,9 @@ const (
 	firstAnswerCredit, retryCost = 1, 4
 	// Each tick adds tickCredit, whatever the answers: 1,600 retries per second.
 	tickCredit = int64(1600 * retryCost * TickInterval / time.Second)
-	maxCredit  = 4000 * retryCost
+	// Beyond maxFundedCount Budgets with calls, they share that credit. A large cluster's would otherwise exceed its capacity.
+	maxFundedCount = 4
+	maxCredit      = 4000 * retryCost
 	// progressTimeout is the time without an answer after which the backoff grows.
 	progressTimeout = 300 * time.Millisecond
 )
@@ -93,8 +95,9 @@ func (f Failure) getBackoff() time.Duration {
 }
 
 // TakeCalls returns the calls that this tick's credit covers, and those that get no further attempt.
-// A last attempt at the deadline, outside the budget, would double the load.
-func (b *Budget[T]) TakeCalls(now time.Duration, isClosed bool) (retried, ended []T) {
+// A last attempt at the deadline, outside the budget, would double the load. activeCount is the number of the client's Budgets
+// that have calls.
+func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool) (retried, ended []T) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isClosed = isClosed
@@ -102,7 +105,7 @@ func (b *Budget[T]) TakeCalls(now time.Duration, isClosed bool) (retried, ended 
 	if earnedCredit > 0 {
 		b.progressUntil = now + progressTimeout
 	}
-	b.credit = min(b.credit+earnedCredit+tickCredit, maxCredit)
+	b.credit = min(b.credit+earnedCredit+max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1), maxCredit)
 	for len(b.delayed) > 0 && (b.delayed[0].key <= now || isClosed) {
 		call := b.delayed.popFirst()
 		b.due.addCall(call, call.GetDeadline())

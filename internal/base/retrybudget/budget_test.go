@@ -28,12 +28,30 @@ func TestBudgetReleasesByAgeAtTheRateOfAnswers(t *testing.T) {
 			budget.RecordAnswer(tick.attemptCount)
 		}
 		expected := calls[:callsPerTick+tick.expectedExtraCount]
-		if actual, _ := budget.TakeCalls(time.Minute, false); !slices.Equal(actual, expected) {
+		if actual, _ := budget.TakeCalls(time.Minute, 1, false); !slices.Equal(actual, expected) {
 			t.Fatalf("%+v: %d calls were released, expected exactly the oldest %d", tick, len(actual), len(expected))
 		}
 		calls = calls[len(expected):]
 	}
-	if retried, ended := budget.TakeCalls(2*time.Hour, false); len(retried) > 0 || !slices.Equal(ended, calls) {
+	if retried, ended := budget.TakeCalls(2*time.Hour, 1, false); len(retried) > 0 || !slices.Equal(ended, calls) {
 		t.Fatalf("%d calls were retried and %d ended after their deadline, expected 0 and %d", len(retried), len(ended), len(calls))
+	}
+}
+
+func TestManyBudgetsShareTheirCreditWithoutAnswers(t *testing.T) {
+	const budgetCount, tickCount, expectedCount = 46, 50, 4 * 1600
+	retryCount := 0
+	for range budgetCount {
+		var budget Budget[testCall]
+		for range 2000 {
+			budget.Add(0, testCall(time.Hour), Failure{AttemptCount: 1})
+		}
+		for range tickCount {
+			retried, _ := budget.TakeCalls(time.Minute, budgetCount, false)
+			retryCount += len(retried)
+		}
+	}
+	if retryCount > expectedCount || retryCount < expectedCount*9/10 {
+		t.Errorf("%d calls were retried in a second, expected about %d", retryCount, expectedCount)
 	}
 }

@@ -83,8 +83,14 @@ func (g *generator) addToBudget(o *operation, isShed bool) {
 }
 
 func (g *generator) retryCalls() {
+	activeCount := 0
 	for group := range g.budgets {
-		retried, ended := g.budgets[group].TakeCalls(g.now, false)
+		if g.budgets[group].HasCalls() {
+			activeCount++
+		}
+	}
+	for group := range g.budgets {
+		retried, ended := g.budgets[group].TakeCalls(g.now, activeCount, false)
 		for _, o := range retried {
 			g.sendAttempt(o)
 		}
