@@ -2,6 +2,7 @@ package node
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,6 +10,8 @@ import (
 // readCPUTime returns the CPU time of all threads of this process.
 func readCPUTime() time.Duration {
 	var value unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
+	// It never blocks, and fails only for an unknown clock. The kernel often preempts the thread here, and the runtime
+	// would take the processor of an ordinary system call.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&value)), 0)
 	return time.Duration(value.Nano())
 }

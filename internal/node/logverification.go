@@ -17,6 +17,9 @@ const (
 	segmentVerificationInterval = 5 * time.Second
 	// verificationPause spreads the reads of a segment, so that no log write queues behind all of them.
 	verificationPause = 50 * time.Millisecond
+	// While checkouts leave less than minVerificationIdlePercent of the cores, the log and the stores are verified
+	// contendedSlowdown times as slowly. Their fixed rates take 4% of two cores that ten nodes share.
+	minVerificationIdlePercent, contendedSlowdown = 25, 8
 )
 
 // verifyLog reports the damage that the log had at the start, and then finds and repairs new damage until ctx ends.
@@ -30,15 +33,23 @@ func (n *node) verifyLog(ctx context.Context) {
 	verifier := n.log.NewVerifier()
 	verifier.Pause = func() { _ = background.Sleep(ctx, verificationPause) }
 	nameTicks, segmentTicks := time.Tick(time.Second), time.Tick(segmentVerificationInterval)
+	meter, slowdown, skippedCount := n.newContentionMeter(minVerificationIdlePercent), 1, 0
+	meter.isContended(time.Now())
 	for {
 		var err error
 		select {
 		case <-ctx.Done():
 			return
 		case <-nameTicks:
+			if slowdown = 1; meter.isContended(time.Now()) {
+				slowdown = contendedSlowdown
+			}
+			n.directory.SetVerificationSlowdown(slowdown)
 			err = verifier.VerifyNames()
 		case <-segmentTicks:
-			err = verifier.VerifyNextSegment()
+			if skippedCount++; skippedCount >= slowdown {
+				skippedCount, err = 0, verifier.VerifyNextSegment()
+			}
 		}
 		if err != nil {
 			n.reportLogDamage(err, "the node writes its entries again from memory")

@@ -19,10 +19,9 @@ const (
 	// minPrefaultDataBytes of rows distinguish a cluster that may get a peak from a trial, which stays small.
 	minPrefaultDataBytes  = 512 << 10
 	prefaultCheckInterval = 250 * time.Millisecond
-	contentionWindow      = 100 * time.Millisecond
-	// maxQuietEntryRate is the index entries per second of about a thousand checkouts.
-	maxQuietEntryRate    = 2000
-	maxPrefaultStepBytes = 96 << 20
+	// With fewer idle cores, checkouts touch only the pages that they need.
+	minPrefaultIdlePercent = 50
+	maxPrefaultStepBytes   = 96 << 20
 	// minAllocatedBytes per sample fill minHeapGoal within 2 minutes. After that time the runtime would collect anyway,
 	// and release the pages that the cycle had not used.
 	minAllocatedBytes = 2 << 20
@@ -30,13 +29,6 @@ const (
 
 // prefaultState is what prefaultMemory tells the pacer of the heap.
 type prefaultState struct{ isStarted, isPaused atomic.Bool }
-
-func (n *node) sumStores(getValue func(*hostedStore) int64) (sum int64) {
-	for _, s := range n.stores {
-		sum += getValue(s)
-	}
-	return sum
-}
 
 // hasMemoryForEachNode is false on a machine with so many nodes that they cannot all have a peak.
 func hasMemoryForEachNode(nodeCount int) bool {
@@ -53,11 +45,7 @@ func (n *node) prefaultMemory(ctx context.Context) {
 			return
 		}
 	}
-	readIdleTime, _ := openIdleClock()
-	meter := contentionMeter{
-		readIdleTime: readIdleTime, readCPUTime: func() time.Duration { return readCPUTime() / time.Duration(availableCoreCount) },
-		countEntries: func() int64 { return n.sumStores(func(s *hostedStore) int64 { return s.CountUnsavedEntries() }) },
-	}
+	meter := n.newContentionMeter(minPrefaultIdlePercent)
 	waitForCores := func() bool {
 		for meter.isContended(time.Now()) {
 			if n.prefault.isPaused.Store(true); background.Sleep(ctx, prefaultCheckInterval) != nil {
@@ -75,36 +63,6 @@ func (n *node) prefaultMemory(ctx context.Context) {
 			s.PrefaultBuffers(waitForCores)
 		}
 	}
-}
-
-// contentionMeter tells whether a prefault would take CPU time from checkouts. They then touch only the pages that they need.
-type contentionMeter struct {
-	// The clocks are per core. readIdleTime may be nil.
-	readIdleTime, readCPUTime func() time.Duration
-	countEntries              func() int64
-
-	sampledAt         time.Time
-	idleTime, cpuTime time.Duration
-	entryCount        int64
-	isClear           bool
-}
-
-// isContended is true until two samples show otherwise.
-func (m *contentionMeter) isContended(now time.Time) bool {
-	elapsed := now.Sub(m.sampledAt)
-	if elapsed < contentionWindow {
-		return !m.isClear
-	}
-	previous := *m
-	m.sampledAt, m.cpuTime, m.entryCount = now, m.readCPUTime(), m.countEntries()
-	hasSpareCores := m.cpuTime-previous.cpuTime < elapsed/2
-	if m.readIdleTime != nil {
-		m.idleTime = m.readIdleTime()
-		hasSpareCores = hasSpareCores && m.idleTime-previous.idleTime > elapsed/2
-	}
-	addedCount := m.entryCount - previous.entryCount // A checkpoint makes it negative.
-	m.isClear = !previous.sampledAt.IsZero() && (hasSpareCores || addedCount >= 0 && float64(addedCount) < maxQuietEntryRate*elapsed.Seconds())
-	return !m.isClear
 }
 
 func readResidentHeapBytes() (residentBytes int64) {

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 const (
@@ -89,6 +91,9 @@ func (a *ChunkedArray) Grow(size int) {
 		a.chunks = append(a.chunks, pool.takeChunk())
 	}
 }
+
+// PrefetchChunkList announces an access to a small array.
+func (a *ChunkedArray) PrefetchChunkList() { cpucache.PrefetchFrom(unsafe.SliceData(a.chunks), 1) }
 
 // GetBytes returns the memory from offset to the end of its chunk.
 func (a *ChunkedArray) GetBytes(offset int) []byte {

@@ -175,10 +175,18 @@ func (c *Cache) matchRecord(shard *rowShard, offset int, key []byte, hint *state
 
 // PrefetchRows announces calls of Find and Write. Find is faster with the hints in read than with copies from before.
 func (c *Cache) PrefetchRows(read, written []state.RowHint) {
+	// The first pass starts the misses on the shards' own tables, for which the second would otherwise wait.
+	for _, hint := range read {
+		shard := c.getShard(hint.Hash)
+		shard.slots.PrefetchChunkList()
+		shard.records.PrefetchChunkList()
+		cpucache.PrefetchValue(c.recentWrites.getSlot(hint.Hash))
+	}
 	for _, hint := range read {
 		c.prefetchSlot(hint.Hash)
 	}
 	for i := range written {
+		cpucache.PrefetchValue(c.recentWrites.getSlot(written[i].Hash))
 		if c.isLocated(&written[i]) {
 			c.prefetchRecord(c.getShard(written[i].Hash), int(written[i].Location&rowOffsetMask))
 		}

@@ -12,9 +12,11 @@ const (
 // recentWrites has a few bits of the hashes of recently written rows. It forgets a row on a collision.
 type recentWrites [1 << 13]uint16
 
+func (r *recentWrites) getSlot(hash uint64) *uint16 { return &r[hash>>8%uint64(len(r))] }
+
 // addHash reports whether hash was probably present.
 func (r *recentWrites) addHash(hash uint64) (wasPresent bool) {
-	slot, tag := &r[hash>>8%uint64(len(r))], uint16(hash>>48)
+	slot, tag := r.getSlot(hash), uint16(hash>>48)
 	wasPresent, *slot = *slot == tag, tag
 	return wasPresent
 }

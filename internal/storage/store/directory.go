@@ -85,8 +85,9 @@ type Directory struct {
 	// storedVersion is the format version in the identity file.
 	storedVersion int
 
-	background *background.Budget
-	remover    *remover
+	background           *background.Budget
+	remover              *remover
+	verificationSlowdown atomic.Int64
 	// filterSize is the memory that the filters of all stores take.
 	filterSize atomic.Int64
 	// reservedSize is the most that the running merges and migrations write.

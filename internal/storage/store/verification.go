@@ -13,6 +13,9 @@ import (
 
 const verificationStepSize = 512 << 10
 
+// SetVerificationSlowdown divides the rate at which all stores reread their files by factor.
+func (d *Directory) SetVerificationSlowdown(factor int) { d.verificationSlowdown.Store(int64(factor)) }
+
 func (t *tree) repeatVerification(verify func() error) {
 	for background.Sleep(t.ctx, t.directory.budget.verificationInterval) == nil {
 		if err := verify(); err != nil && t.ctx.Err() == nil {
@@ -67,7 +70,9 @@ func (t *tree) verifyFiles() error {
 	t.visitFiles(func(f *file) { numbers = append(numbers, f.number) })
 	// A random order keeps frequent restarts from leaving the same files unchecked.
 	rand.Shuffle(len(numbers), func(i, j int) { numbers[i], numbers[j] = numbers[j], numbers[i] })
-	getRate := func() float64 { return t.directory.budget.verificationRate }
+	getRate := func() float64 {
+		return t.directory.budget.verificationRate / float64(max(t.directory.verificationSlowdown.Load(), 1))
+	}
 	return t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
 		stepSize := 0
 		countBytes := func(data []byte) error {

@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-func TestPrefaultPausesOnlyForCheckoutsOnBusyCores(t *testing.T) {
+func TestOnlyCheckoutsOnBusyCoresAreContention(t *testing.T) {
 	var idleTime, cpuTime time.Duration
 	var entryCount int64
 	meter := contentionMeter{
-		readIdleTime: func() time.Duration { return idleTime }, readCPUTime: func() time.Duration { return cpuTime },
+		minIdlePercent: 50,
+		readIdleTime:   func() time.Duration { return idleTime }, readCPUTime: func() time.Duration { return cpuTime },
 		countEntries: func() int64 { return entryCount },
 	}
 	now := time.Now()
