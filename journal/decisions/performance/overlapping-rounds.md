@@ -94,3 +94,24 @@ p50 was 25.1 and 26.1 ms, and 23.8 and 25.3 ms with fixed rounds of 1 and 1.25 m
 | **A tenth of the latency, or of 12 deviations if that is less; at least 1.25 ms** | 13.6/19 | 27.1/40 | 30.9/47 |
 
 Forty simulated small machines use 3% more CPU at 50,000/s, for the same latency.
+
+## 10 ms on 1.5 cores is still missed
+
+The standard workload at 15,000/s on two quiet 32-core hosts, after [followers began to apply in the background](thread-placement.md#followers-apply-in-the-background). One run of 6 or 8 s each:
+
+| Variant | Host | p50, ms | Cores | Syncs/s |
+|---|---|--:|--:|--:|
+| **Two overlapping rounds** | First; second | 8.8; 9.2 | 1.75; 1.79 | 3,600; 3,500 |
+| One group of each kind | First | 8.1 | 1.70 | 3,800 |
+| No overlap | Second | 11.0 | 1.37 | 2,400 |
+| No overlap, and clients are also read 1.5 ms into a round | Second | 10.5 | 1.38 | 2,500 |
+| Overlap, and clients are also read 1 ms into a round | Second | 9.2 | 1.92 | 3,500 |
+| Followers apply every fourth tick, fewer readings of the CPU clock, and fewer sleeps of checkpoints | Second | 9.7 | 1.83 | 3,400 |
+| The first row again, 90 s later | Second | 11.0 | 2.16 | 3,200 |
+
+**The wrong guess was that the groups' entries are the cost.** One group of each kind has a third of the messages and saves 3%, so logging a thread's groups as one entry was not built.
+The cost is per round: about 2 ms of CPU time for six syncs, a dozen socket writes and thirty context switches. A wake-up takes about 20 µs at each end in these virtual machines, and no function of the program has 3%.
+
+Without overlap, rounds last about 4 ms, which often ends the deferral of appends. With that limit raised, syncs fell to 1,800/s, and p50 stayed 1.6 to 1.9 ms above that of overlapping rounds (a crowded machine, logs in memory).
+Alternating between the two modes might pass both limits on a fast host. It was not built, since it serves only this one pair of numbers, and the last row shows a larger drift of the host than the gap.
+The roofline is about 0.85 cores without any rounds: 0.35 for an idle cluster, and 35 µs per checkout.
