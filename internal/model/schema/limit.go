@@ -12,6 +12,11 @@ func PeekLimit(encoded []byte) int {
 	if operation := PeekOperation(encoded); (operation < ListOrders || operation > ListEvents) && operation != Export && operation != ListHolds {
 		return 0
 	}
+	return decodeLimit(encoded)
+}
+
+// decodeLimit is separate, so that the compiler can inline PeekLimit.
+func decodeLimit(encoded []byte) int {
 	var request Request
 	_ = request.Decode(encoded) // The group reports a malformed request.
 	return request.Limit
