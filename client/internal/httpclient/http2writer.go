@@ -19,7 +19,7 @@ const (
 	writesPerLatency = 5
 	maxWriteInterval = 15 * time.Millisecond
 	// fullWriteCount requests cost more than their write, so they do not wait.
-	fullWriteCount = 48
+	fullWriteCount = 128
 	// A connection with minCombinedCount requests per millisecond combines them at any latency. Its writer would
 	// otherwise take them a few at a time, as fast as it can write.
 	minCombinedCount = 20

@@ -10,7 +10,7 @@ import (
 // This file models the Go client and the node's utilizationMeter, and has their constants.
 const (
 	unloadedLatency, maxWriteInterval = 10 * time.Millisecond, 15 * time.Millisecond
-	writesPerLatency, fullWriteCount  = 5, 48
+	writesPerLatency, fullWriteCount  = 5, 128
 	latencySmoothing                  = 16
 	busyPercent, idlePercent          = 25, 10
 	utilizationWindow                 = 250 * time.Millisecond
