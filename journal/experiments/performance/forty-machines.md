@@ -31,3 +31,11 @@ No request failed, and both audits were clean, with exactly the 33.95 and 23.5 m
 3. **Clients forwarded through slow followers.** Their rule, twice the leader's latency plus 20 ms, passes a follower that adds 20 ms to the median and 100 ms to the p99.
 
 [Where leaders run](../../decisions/replication/leader-placement.md#on-unequal-machines) has the fixes of the last two.
+
+## Second run
+
+**Questions, written before it.**
+
+1. With those fixes, which group counts should be the default on 40 machines, and on ten? `init` gives ten nodes 4, 1 and 4 groups, and `dev` on a large machine 6, 2 and 2.
+2. Do ten nodes per machine form a cluster, and survive a zone's loss and 2% dead nodes? That is the density of 1,000 nodes on 100 machines.
+   On one machine, 240 idle nodes already used 7 cores, without a tunnel, and a load on them saturated it.
