@@ -19,6 +19,9 @@ const (
 	// On a small machine, a leader of both kinds is the first to saturate, and its order group then cannot drain the backlog
 	// of a failover. Fewer sets cannot spare one (journal/decisions/overload/backlog-after-failure.md).
 	minSetsToDedicate = 4
+	// From there to maxSetsToSplit, the other sets have two groups each, so that a busy set can use two leaders. One has no
+	// slack for a failover. More sets would give an inventory leader too many streams (journal/decisions/topology/group-counts.md).
+	maxSetsToSplit = 10
 )
 
 type replicaSet [layout.ReplicaCount]layout.NodeID
@@ -30,6 +33,9 @@ func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount i
 		counts := GroupCounts{orderSetCount, cmp.Or(inventoryGroupCount, min((orderSetCount+5)/6, maxDefaultInventoryGroups)), paymentSetCount}
 		if orderSetCount >= minSetsToDedicate && 2*counts.InventoryGroups <= orderSetCount {
 			counts.OrderGroups -= counts.InventoryGroups
+			if max(orderSetCount, paymentSetCount) <= maxSetsToSplit {
+				counts.OrderGroups, counts.PaymentGroups = 2*counts.OrderGroups, 2*counts.PaymentGroups
+			}
 		}
 		return counts
 	}

@@ -137,6 +137,16 @@ func TestInventoryGroupsHaveOwnSetsFromFourOrderSets(t *testing.T) {
 	}
 }
 
+func TestMediumClusterHasTwoGroupsPerSet(t *testing.T) {
+	for setCounts, expected := range map[[2]int]GroupCounts{
+		{3, 1}: {3, 1, 1}, {4, 1}: {6, 1, 2}, {6, 2}: {10, 1, 4}, {10, 3}: {16, 2, 6}, {15, 5}: {12, 3, 5},
+	} {
+		if actual := getDefaultGroupCounts(setCounts[0], setCounts[1], 0); actual != expected {
+			t.Errorf("%v sets have the groups %+v, expected %+v", setCounts, actual, expected)
+		}
+	}
+}
+
 func TestSeveralOrderGroupsPerSetLeaveInventorySetAlone(t *testing.T) {
 	nodes := buildTestTopology(30, 10, 1).Nodes
 	for orderCount, expected := range map[int]int{5: 1, 6: 2, 10: 1, 12: 3, 15: 1, 30: 6} {

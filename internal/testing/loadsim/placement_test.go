@@ -62,7 +62,7 @@ func TestSaturatedLeaderOnSlowLinkLosesItsGroups(t *testing.T) {
 // Each order set has one group, so there is nothing to spread.
 func TestSlowSoleLeaderYieldsToFastestMember(t *testing.T) {
 	t.Parallel()
-	c := Start(Options{Seed: *seed, OrderNodeCount: 20, CoreCount: 1})
+	c := Start(Options{Seed: *seed, OrderNodeCount: 20, CoreCount: 1, GroupCounts: config.GroupCounts{OrderGroups: 3, PaymentGroups: 1}})
 	members := c.Layout.Groups[0].ListRankedMembers()
 	c.SetConditions(Conditions{Slowdown: 3}, members[0], members[1])
 	c.SetLoad(Load{Rate: 50_000, MaxAttemptCount: 6})
