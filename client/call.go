@@ -56,6 +56,8 @@ type call struct {
 	deadline     time.Duration
 	wait         time.Duration
 	attemptCount int
+	// hasWaited is set once the call has been in its group's budget.
+	hasWaited bool
 	// node has the current or last attempt. wasLeader is set if it led the group at that attempt's start.
 	node      *node
 	wasLeader bool
@@ -179,8 +181,10 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 			return
 		}
 	}
+	failure := retrybudget.Failure{AttemptCount: c.attemptCount, IsShed: isShed, HasWaited: c.hasWaited, Jitter: rand.Float64()}
+	c.hasWaited = true
 	client := c.client // Another goroutine may reuse c as soon as the budget has it.
-	if !c.group.budget.Add(now, c, retrybudget.Failure{AttemptCount: c.attemptCount, IsShed: isShed, Jitter: rand.Float64()}) {
+	if !c.group.budget.Add(now, c, failure) {
 		c.fail(ErrClosed)
 		return
 	}

@@ -15,6 +15,7 @@ const (
 	endpointCheckInterval = time.Second
 	// maxRefreshesPerTick bounds the polling when all groups of a large cluster stall at once.
 	maxRefreshesPerTick = 16
+	maxProbedGroupCount = 16
 	// Polls about a failure are 1/pollsPerFailureAge of its age apart, up to maxPollInterval.
 	pollsPerFailureAge = 16
 	maxPollInterval    = 2 * time.Second
@@ -102,7 +103,7 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 		isBusy = isBusy || activity.IsBusy || bulkActivity.IsBusy
 		n.updateLatency(now, activity)
 		if !isClosed && n.probes.takeRequest(now) && n.getHealth() != healthy {
-			n.startPoll(func() { n.probe("/readyz") })
+			n.startPoll(func() { n.probe(c.getProbePath()) })
 		}
 	}
 	groups, activeCount, refreshCount := c.listGroups(), 0, 0
@@ -124,6 +125,14 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 		}
 	}
 	return isBusy
+}
+
+// getProbePath spares a large cluster the full check, in which each probed node would ask every order group.
+func (c *Client) getProbePath() string {
+	if table := c.routes.Load(); table != nil && len(table.groups[orderKind]) > maxProbedGroupCount {
+		return "/readyz?hosted=true"
+	}
+	return "/readyz"
 }
 
 func (c *Client) retryCalls(now time.Duration, group *replicaGroup, activeCount int, isClosed bool) {

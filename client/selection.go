@@ -11,6 +11,7 @@ const (
 	slowMargin = 20 * time.Millisecond
 	// maxCandidateCount bounds the cost of a selection while most nodes of a large cluster are down.
 	maxCandidateCount = 32
+	fallbackCount     = 4
 )
 
 // processOffset differs between the processes that use a cluster.
@@ -39,7 +40,20 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 	if failed == nil && leader.isUsable(unready) {
 		return leader
 	}
-	return cmp.Or(selectNode(c.endpoints, failed, healthy), selectNode(group.listMembers(), nil, unready), c.selectEndpoint(failed))
+	return cmp.Or(c.selectFallback(group, failed), selectNode(group.listMembers(), nil, unready), c.selectEndpoint(failed))
+}
+
+// selectFallback returns a healthy endpoint other than failed, or nil. Among many endpoints a group keeps to a few,
+// because each one that forwards to it opens and monitors links to its members.
+func (c *Client) selectFallback(group *replicaGroup, failed *node) *node {
+	if len(c.endpoints) <= maxCandidateCount {
+		return selectNode(c.endpoints, failed, healthy)
+	}
+	var fallbacks [fallbackCount]*node
+	for i := range fallbacks {
+		fallbacks[i] = c.endpoints[(group.followerOffset+i*len(c.endpoints)/fallbackCount)%len(c.endpoints)]
+	}
+	return selectNode(fallbacks[:], failed, healthy)
 }
 
 // selectByLoad returns the leader or, while that is busy, a follower, which then does the work of HTTP and TLS.

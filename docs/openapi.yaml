@@ -568,7 +568,9 @@ paths:
       tags: [open]
       summary: Check that the node reaches the quorums that a checkout needs
       security: []
-      parameters: [{name: voting, in: query, description: "If true, also require that all replicas of the node vote and have caught up.", schema: {type: boolean}}]
+      parameters:
+        - {name: hosted, in: query, description: "If true, ask only the order groups that the node's own replicas serve.", schema: {type: boolean}}
+        - {name: voting, in: query, description: "If true, also require that all replicas of the node vote and have caught up.", schema: {type: boolean}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "503": {$ref: "#/components/responses/Retryable"}

@@ -275,3 +275,7 @@ func (r reply) decodeBody(document any) {
 func (*fakeBackend) IsBusy() bool { return false }
 
 func (*fakeBackend) GetAvoidedMembers(layout.GroupID) layout.MemberSet { return 0 }
+
+func (b *fakeBackend) ProbeHostedReadiness() control.Readiness {
+	return control.Readiness{{Group: "order-1"}}
+}

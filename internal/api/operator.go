@@ -107,7 +107,15 @@ func (e *exchange) handleReady() {
 	if !isValid {
 		return
 	}
-	err := e.server.backend.ProbeReadiness().Check()
+	isHostedOnly, isValid := e.parseBoolParameter("hosted")
+	if !isValid {
+		return
+	}
+	probe := e.server.backend.ProbeReadiness
+	if isHostedOnly {
+		probe = e.server.backend.ProbeHostedReadiness
+	}
+	err := probe().Check()
 	if err == nil && isVotingRequired {
 		err = e.server.backend.CheckVoting()
 	}

@@ -49,6 +49,8 @@ type Backend interface {
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
 	// ProbeReadiness tests the path of a checkout. It blocks for up to a second.
 	ProbeReadiness() control.Readiness
+	// ProbeHostedReadiness does that only for the order groups that the node's own replicas serve.
+	ProbeHostedReadiness() control.Readiness
 	// CheckVoting returns nil if all replicas vote and have caught up. It blocks for up to two seconds.
 	CheckVoting() error
 	GetFaults() control.Faults

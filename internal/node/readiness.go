@@ -21,7 +21,9 @@ const (
 )
 
 // readinessCache bounds the rate of probes, because /readyz is open to anyone.
-type readinessCache struct {
+type readinessCache struct{ all, hosted probeCache }
+
+type probeCache struct {
 	mutex     sync.Mutex
 	checkedAt time.Time
 	readiness control.Readiness
@@ -31,14 +33,22 @@ type readinessCache struct {
 
 // ProbeReadiness implements api.Backend.
 func (n *node) ProbeReadiness() control.Readiness {
-	cache := &n.readiness
+	return n.probeGroups(&n.readiness.all, buildProbeCalls)
+}
+
+// ProbeHostedReadiness implements api.Backend.
+func (n *node) ProbeHostedReadiness() control.Readiness {
+	return n.probeGroups(&n.readiness.hosted, func(l *layout.Layout) []gateway.Call { return buildHostedProbeCalls(l, n.self.ID) })
+}
+
+func (n *node) probeGroups(cache *probeCache, buildCalls func(*layout.Layout) []gateway.Call) control.Readiness {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if time.Since(cache.checkedAt) < min(max(readinessLifetime, time.Duration(len(cache.readiness))*readinessLifetimePerGroup), maxReadinessLifetime) {
 		return cache.readiness
 	}
 	current := n.getConfig().Layout
-	calls := buildProbeCalls(current)
+	calls := buildCalls(current)
 	sender, previousCounts := n.engine.Gateways[0], cache.responseCounts
 	cache.responseCounts = nil
 	for _, call := range calls {
@@ -62,6 +72,26 @@ func buildProbeCalls(l *layout.Layout) (calls []gateway.Call) {
 	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
 	for _, group := range l.ListGroups(layout.Order) {
 		calls = append(calls, gateway.Call{Group: group.ID, Request: ping})
+	}
+	return calls
+}
+
+// buildHostedProbeCalls pings the order groups of a node's customers, or all if it has no replicas. An inventory group
+// serves every order group, so its members ping one.
+func buildHostedProbeCalls(l *layout.Layout, self layout.NodeID) []gateway.Call {
+	calls := buildProbeCalls(l)
+	hosted := slices.DeleteFunc(l.ListHostedGroups(self), func(group *layout.Group) bool { return group.State != layout.ActiveGroup })
+	if len(hosted) == 0 {
+		return calls
+	}
+	sampled := calls[int(self)%len(calls)]
+	calls = slices.DeleteFunc(calls, func(call gateway.Call) bool {
+		return !slices.ContainsFunc(hosted, func(group *layout.Group) bool {
+			return group.Kind != layout.Inventory && group.SharesSlots(&l.Groups[call.Group])
+		})
+	})
+	if len(calls) == 0 {
+		return append(calls, sampled)
 	}
 	return calls
 }

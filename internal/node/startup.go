@@ -146,6 +146,8 @@ func (s *startup) ProbeReadiness() control.Readiness {
 	return control.Readiness{{Group: s.node.layout.ListGroups(layout.Order)[0].Name}}
 }
 
+func (s *startup) ProbeHostedReadiness() control.Readiness { return s.ProbeReadiness() }
+
 func (s *startup) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	return s.node.layout.Groups[group].Members[0], 0
 }

@@ -22,6 +22,9 @@ const (
 	// Beyond maxFundedCount Budgets with calls, they share that credit. A large cluster's would otherwise exceed its capacity.
 	maxFundedCount = 4
 	maxCredit      = 4000 * retryCost
+	// After its first second, a backlog gets no more than the calls that have joined it in its busiest second, or minRetryRate.
+	// The many clients and groups that have little load would otherwise multiply it.
+	minRetryRate = 25
 	// progressTimeout is the time without an answer after which the backoff grows.
 	progressTimeout = 300 * time.Millisecond
 )
@@ -37,6 +40,8 @@ type Call interface {
 type Failure struct {
 	AttemptCount int
 	IsShed       bool
+	// HasWaited means that the Budget has had the call before.
+	HasWaited bool
 	// Jitter is a random number in [0, 1).
 	Jitter float64
 }
@@ -55,6 +60,29 @@ type Budget[T Call] struct {
 	// progressUntil is progressTimeout after the last tick that had an answer.
 	progressUntil time.Duration
 	isClosed      bool
+	arrivals      arrivalRate
+}
+
+// arrivalRate counts the calls that join one backlog, by second.
+type arrivalRate struct {
+	secondEndsAt time.Duration
+	// maxCount is 0 during the first second.
+	count, maxCount int64
+}
+
+func (r *arrivalRate) advance(now time.Duration) {
+	if r.secondEndsAt == 0 {
+		r.secondEndsAt = now + time.Second
+	} else if now >= r.secondEndsAt {
+		*r = arrivalRate{secondEndsAt: now + time.Second, maxCount: max(r.maxCount, r.count, minRetryRate)}
+	}
+}
+
+func (r *arrivalRate) getTickCredit() int64 {
+	if r.maxCount == 0 {
+		return tickCredit
+	}
+	return min(max(r.maxCount, r.count)*retryCost/int64(time.Second/TickInterval), tickCredit)
 }
 
 // HasCalls reports whether a call waits.
@@ -77,6 +105,9 @@ func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
 	defer b.mutex.Unlock()
 	if b.isClosed {
 		return false
+	}
+	if b.arrivals.advance(now); !failure.HasWaited {
+		b.arrivals.count++
 	}
 	if now < b.progressUntil {
 		failure.AttemptCount = 1
@@ -105,7 +136,9 @@ func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool)
 	if earnedCredit > 0 {
 		b.progressUntil = now + progressTimeout
 	}
-	b.credit = min(b.credit+earnedCredit+max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1), maxCredit)
+	b.arrivals.advance(now)
+	sharedCredit := max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1)
+	b.credit = min(b.credit+earnedCredit+min(sharedCredit, b.arrivals.getTickCredit()), maxCredit)
 	for len(b.delayed) > 0 && (b.delayed[0].key <= now || isClosed) {
 		call := b.delayed.popFirst()
 		b.due.addCall(call, call.GetDeadline())
@@ -121,7 +154,7 @@ func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool)
 		}
 	}
 	if len(b.delayed)+len(b.due) == 0 {
-		b.credit = 0
+		b.credit, b.arrivals = 0, arrivalRate{}
 		b.hasCalls.Store(false)
 	}
 	return retried, ended

@@ -39,3 +39,8 @@ No request failed, and both audits were clean, with exactly the 33.95 and 23.5 m
 1. With those fixes, which group counts should be the default on 40 machines, and on ten? `init` gives ten nodes 4, 1 and 4 groups, and `dev` on a large machine 6, 2 and 2.
 2. Do ten nodes per machine form a cluster, and survive a zone's loss and 2% dead nodes? That is the density of 1,000 nodes on 100 machines.
    On one machine, 240 idle nodes already used 7 cores, without a tunnel, and a load on them saturated it.
+
+## Third run
+
+**Question, written before it.** In the second run, 400 nodes collapsed at a zone's cut. Do fewer retries, probes and forwarding links end that?
+It needs machines whose network costs CPU time, and a cut that drops packets. The same 40 machines are the smallest cluster known to show it.
