@@ -63,6 +63,7 @@ func testOperatorEndpoints(t *testing.T) {
 	f.send("GET /healthz?leader_of=order-0", "", "Authorization", "").expectResponse(200)
 	f.send("GET /healthz?leader_of=x", "", "Authorization", "").expectResponse(400, "leader_of")
 	f.send("GET /readyz", "", "Authorization", "").expectResponse(503, "order-0 has no reachable leader")
+	f.send("GET /readyz?hosted=true", "", "Authorization", "").expectResponse(503, "order-1 has no reachable leader")
 	f.send("GET /status", "", "Authorization", "").expectResponse(200, "<title>checkoutdb status</title>")
 	f.send("GET /status/..%2Fassets.go", "").expectResponse(404)
 	f.send("GET /v1/routing", "").expectResponse(200, `{"slot_count":16384,"hash":"crc32-ieee","groups":[`, `"leader_api_address":"127.0.0.1:7200","term":7`)

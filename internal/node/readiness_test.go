@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -31,6 +32,23 @@ func TestEachNodeProbesEveryOrderGroup(t *testing.T) {
 		}
 		if len(isProbed) != groupCount {
 			t.Fatalf("a node probes %d of %d groups", len(isProbed), groupCount)
+		}
+	}
+}
+
+func TestHostedProbeAsksOnlyOrderGroupsOfOwnReplicas(t *testing.T) {
+	groups := buildProbedLayout(8, 1, 4).Groups
+	for i := range len(groups) * layout.ReplicaCount {
+		groups[i/layout.ReplicaCount].Members[i%layout.ReplicaCount] = layout.NodeID(i)
+	}
+	// The nodes belong to an order group, the inventory group, a payment group and none.
+	for node, expected := range map[layout.NodeID][]layout.GroupID{16: {3}, 41: {1}, 50: {2, 3}, 99: {0, 1, 2, 3, 4, 5, 6, 7}} {
+		var actual []layout.GroupID
+		for _, call := range buildHostedProbeCalls(layout.New(groups, 0), node) {
+			actual = append(actual, call.Group)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("node %d probes the groups %v, expected %v", node, actual, expected)
 		}
 	}
 }

@@ -55,3 +55,21 @@ func TestManyBudgetsShareTheirCreditWithoutAnswers(t *testing.T) {
 		t.Errorf("%d calls were retried in a second, expected about %d", retryCount, expectedCount)
 	}
 }
+
+func TestLastingBacklogIsRetriedAtTheRateOfItsArrivals(t *testing.T) {
+	for arrivalCount, expected := range map[int]int{5: minRetryRate, 200: 200, 5000: 1600} {
+		var budget Budget[testCall]
+		for i := range 10_000 {
+			budget.Add(0, testCall(time.Hour), Failure{AttemptCount: 1, HasWaited: i >= arrivalCount})
+		}
+		retryCount := 0
+		for now := time.Duration(0); now < 3*time.Second; now += TickInterval {
+			if retried, _ := budget.TakeCalls(now, 1, false); now >= 2*time.Second {
+				retryCount += len(retried)
+			}
+		}
+		if retryCount != expected {
+			t.Errorf("after %d arrivals, the third second had %d retries, expected %d", arrivalCount, retryCount, expected)
+		}
+	}
+}

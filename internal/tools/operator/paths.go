@@ -78,9 +78,16 @@ func (c *Client) checkPathsFrom(ctx context.Context, report *Report, index int) 
 	})
 }
 
+// maxExplainedNodeCount is low because the status page makes every node probe every order group, which connects all of
+// them while the cluster is already in trouble (journal/experiments/performance/forty-machines.md).
+const maxExplainedNodeCount = 60
+
 // explainFailedPaths returns the headline and causes of a node's status page, if that has any. One node's probes show
 // neither whether checkouts commit, nor which side of a cut it is on.
 func (c *Client) explainFailedPaths(ctx context.Context, node config.Node) []string {
+	if len(c.Config.Nodes) > maxExplainedNodeCount {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var overview struct {

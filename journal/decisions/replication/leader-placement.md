@@ -74,4 +74,5 @@ Wrong guesses, each found in a real run:
 
 Wrong guess about that last case: that the trial started too late. It had started, and two other thresholds for it changed nothing.
 
-Not built: touching a reserve of heap on followers, so that a new leader finds warm pages. It would cost every node about 150 MiB, for a cost that is high only under some hypervisors.
+Nodes now also [fault in their memory](../storage/prefaulting.md) before a peak. In the [second run](../../experiments/performance/forty-machines.md#second-run), with all of this, a transfer to a new leader at 50,000/s cost 0.1 to 0.7 s instead of 2 s.
+Sole leaders still had their one trial, in six of eight sets. With two groups per set, they spread instead.

@@ -74,3 +74,19 @@ With 16 million accounts and a read per checkout, two payment leaders' threads d
 | **6/2/3**, with those and [eager positions](../performance/sell-out-latency.md#positions-that-do-not-wait-for-a-round) | | 23.3/45 | 38 | 7.6/14 | 64 |
 
 `dev` now chooses 6/2/3. Eight order groups make more messages for the order leader's shared thread, which is 85% busy.
+
+## On separate machines
+
+Machines of 2 cores, whose network is a tunnel on those cores; [the runs](../../experiments/performance/forty-machines.md#second-run) have the details.
+
+| Machines | Groups | p50; p99; longest, ms |
+|---|---|---|
+| 10, at 70,000/s, two runs each | **4/1/4** | 25; 41; 72 and 25; 47; 89 |
+| | 6/2/2 | 34; 65; 99 and 31; 63; 142 |
+| 40, at 250,000/s through a zone's power loss, one run each | 5/1/2 | 31; 274; 1,982 |
+| | 10/1/2 | 32; 154; 1,226 |
+| | **10/1/4** | 30; 86; 630 |
+
+So `init` keeps 4/1/4, whose five groups per set spread one to a node, and 6/2/2 stays a choice for large machines.
+From 4 to 10 order sets, each set now has two groups. A set without load still has one leader, and a busy one two, which halves the backlog that a failover gives a cold node.
+The cost is twice the streams at the inventory leader, which used 1.2 of its 2 cores instead of 1.1. Only six order sets were measured; the bound of ten is a guess at where that cost starts to matter.

@@ -40,7 +40,56 @@ No request failed, and both audits were clean, with exactly the 33.95 and 23.5 m
 2. Do ten nodes per machine form a cluster, and survive a zone's loss and 2% dead nodes? That is the density of 1,000 nodes on 100 machines.
    On one machine, 240 idle nodes already used 7 cores, without a tunnel, and a load on them saturated it.
 
+New machines, whose generators had at most 3.4% steal time. Each run at 250,000/s lasted 60 s, and a zone lost power for 12 s of it. No request failed, and each audit found exactly the acknowledged orders.
+
+| Groups | p50; p99; longest, ms | p99 of most seconds without a fault, ms |
+|---|---|---|
+| 5, 1, 2 | 31; 274; 1,982 | 40 to 80, and up to 700 at a trial |
+| 10, 1, 2 | 32; 154; 1,226 | 40 to 90 |
+| 10, 1, 4 | 30; 86; 630 | 40 to 67 |
+
+**Answers.** With 10, 1 and 4 groups, [now the default](../../decisions/topology/group-counts.md#on-separate-machines), no wait reached 1 s in that one run. A p99 of 50 ms is missed: calm seconds are around it, with a median of 30 ms.
+Clients no longer differed by their followers, but these machines had none as slow as the first run's.
+
+**400 nodes formed in 47 s, and collapsed at a zone's cut,** at 15,000 and at 6,000/s. They committed little until the load had ended, and recovered about 30 s after it. The audit of that cluster was not completed.
+The machines were 40% busy while idle and saturated at either rate, with a p99 of 200 to 800 ms: at such rates nearly every checkout pays for its own messages.
+During the collapse the clients made 7.1 million retries for 310,000 checkouts, and a machine dialed 900 connections a second.
+
 ## Third run
 
 **Question, written before it.** In the second run, 400 nodes collapsed at a zone's cut. Do fewer retries, probes and forwarding links end that?
 It needs machines whose network costs CPU time, and a cut that drops packets. The same 40 machines are the smallest cluster known to show it.
+
+Three things multiplied the load, and were changed together:
+
+- Each of 46 order groups allowed each client 1,600 retries a second, although it sent that group 33 checkouts. The fixed credit now falls to the rate at which calls join the backlog.
+- A client probed each node that had timed out with `/readyz`, which asks every order group. It now uses `hosted=true` above 16 order groups.
+- While a group's members were unhealthy, its retries went through any of 400 endpoints, each of which then connected to those members. It now keeps to four.
+
+One cluster, 6,000/s, a zone cut for 15 s, and a timeout of 15 s; one run each. The final audit was clean, but was not compared with the acknowledged orders.
+
+| Client and nodes | Committed/s | Unanswered | Retries | p99 during the cut | Longest wait after the return |
+|---|--:|--:|--:|---|---|
+| Earlier client | 3,298 | 80,690 | 2,250,000 | The timeout | The timeout, until the load ended |
+| **This client** | 5,909 | 46 | 410,000 | 0.5 to 1.3 s | 14 s |
+| This client, and a sixth of the link repairs | 5,999 | 68 | 339,000 | 5.3 s at first, then 0.5 to 1.3 s | 14 s |
+| The same; 2% of the nodes killed instead of the cut | 5,986 | 0 | 1,100 | The run's longest wait was 1.0 s | |
+
+Fewer repairs were not kept. The limit on all groups' credit together was added later, and did not run here.
+
+**Still open: the return.** For about 12 s the machines were saturated, and nodes logged over 1,000 waits for CPU in 2 s. Handshakes were 13 to 29% of the nodes' CPU time, and 26 and 36 leaders moved back to their preferred members meanwhile.
+Which of those holds the waits up is unknown. A run of 1,000 nodes should not be this dense.
+
+**A full mesh from `status`.** After `bootstrap`, each node had 290 connections; after a restart of all, 78. From the code: when a path fails, as it does while a cluster forms, `status` and `bootstrap` fetch the status page's explanation,
+for which every node probes every order group. They now skip it above 60 nodes. That change has not run at this size.
+
+## Repeating the runs
+
+[Scaling](../../../docs/operating/scaling.md#running-it-on-your-machines) has the steps. What these runs taught about them:
+
+- Create one cluster directory per variant beforehand. `erase`, `start`, `bootstrap` and `load` take about 10 s on 40 machines.
+- Have every host derive `START` by rounding its clock up to a multiple of 10 s, and run `monitor` beside `run`. A power loss also ends that zone's `monitor`.
+- To imitate a reboot, delete `RUN_DIRECTORY` and `/dev/shm/checkoutdb*` before `start`.
+- An audit by four generators of 6 cores took 20 to 140 s for 15 to 34 million orders. An order node stored 58 bytes per order of its group and a payment node 31 per charge, so ten minutes at 250,000/s need about 2.5 GB per node.
+- Four generators used 1.1 to 2 cores each at 250,000/s. Check their steal time first: one with 50% doubled its own p99.
+- Do not use `sample` on hundreds of nodes, because `/metrics` probes every order group.
