@@ -69,6 +69,10 @@ func openFilteredCluster(t *testing.T, c *clustertest.Cluster, filter maintenanc
 	if record, err := os.ReadFile(c.GetConfig().GetBootstrapPath()); err == nil {
 		c.RequireNoError(os.WriteFile(filepath.Join(directory, filepath.Base(c.GetConfig().GetBootstrapPath())), record, 0o600))
 	}
+	if record, err := c.GetConfig().LoadBootstrapRecord(); err == nil && c.GetConfig().HasPermit(record) {
+		copied := &config.Config{Directory: directory, ClusterID: record.ClusterID} // It stands for the directory that init wrote.
+		c.RequireNoError(copied.AuthorizeBootstrap())
+	}
 	cluster, err := backup.OpenCluster(directory)
 	c.RequireNoError(err)
 	return cluster

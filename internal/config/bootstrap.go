@@ -102,7 +102,8 @@ func (c *Config) HasPermit(record BootstrapRecord) bool {
 	return err == nil && id == record.PermitID
 }
 
-func (c *Config) authorizeBootstrap() error {
+// AuthorizeBootstrap writes the permit and the record of a cluster that has never served.
+func (c *Config) AuthorizeBootstrap() error {
 	if err := writeFile(c.GetPermitPath(), []byte(permitContent), publicFileMode); err != nil {
 		return err
 	}

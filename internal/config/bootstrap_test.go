@@ -12,7 +12,7 @@ import (
 
 func createPermit(t *testing.T) (*Config, BootstrapRecord) {
 	c := &Config{Directory: t.TempDir(), ClusterID: "cluster"}
-	err := c.authorizeBootstrap()
+	err := c.AuthorizeBootstrap()
 	record, loadErr := c.LoadBootstrapRecord()
 	if err := errors.Join(err, loadErr); err != nil || !c.HasPermit(record) {
 		t.Fatalf("a new directory has no permit, with the error %v", err)

@@ -72,7 +72,7 @@ func Create(directory string, topology Topology) (*Config, error) {
 			return nil, err
 		}
 	}
-	if err := config.authorizeBootstrap(); err != nil {
+	if err := config.AuthorizeBootstrap(); err != nil {
 		return nil, err
 	}
 	// The cluster file is last, so its presence means that the directory is complete.
