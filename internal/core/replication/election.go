@@ -47,6 +47,8 @@ type election struct {
 	leaderCommit uint64
 	// leaderExpiryTick is the tick of the Host until which a successor demotes this node.
 	leaderExpiryTick int
+	// electedTick is the tick of the Host at which this node last became the leader.
+	electedTick int
 }
 
 func (g *raftGroup) resetElection() {

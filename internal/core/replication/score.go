@@ -11,6 +11,9 @@ import (
 // recentLeaderTicks covers the time until a leader on a congested link learns of its successor.
 const recentLeaderTicks = 80
 
+// A leader that is deposed within minTenureTicks has lost to a concurrent campaign, and has not failed.
+const minTenureTicks = 2
+
 // getScore orders a group's members for elections and transfers: by condition, by load and speed, and then by rank.
 // The lowest score should lead.
 func (g *raftGroup) getScore(member int) int {
@@ -43,7 +46,10 @@ func (g *raftGroup) getAnnouncedRank(member int) int {
 // updateDemotion runs after each change of the group's leader. Without it, a leader that fails under its load would
 // get the group back as soon as it has recovered as a follower.
 func (g *raftGroup) updateDemotion(wasLeader bool) {
-	if wasLeader && !g.transfer.isVoluntary && !g.isMetadata() {
+	if !wasLeader {
+		g.election.electedTick = g.host.tickCount
+	}
+	if wasLeader && !g.transfer.isVoluntary && !g.isMetadata() && g.host.tickCount-g.election.electedTick >= minTenureTicks {
 		g.election.leaderExpiryTick = g.host.tickCount + recentLeaderTicks
 	}
 	if g.leaderID == raft.None {
