@@ -184,3 +184,8 @@ The shorter allowance for silence made sudden overloads on two shared cores repl
 | **Also the earlier rule while a recent overload's allowance is above 1 s** | 3 of 150 |
 
 In the one remaining seed that was traced, iterations of over a second made the leader's log look blocked.
+
+## A leader of 2 ms was demoted
+
+After all five members had restarted at once, the preferred one won an election and lost the next term, 2 ms later, to a campaign that had started beside its own. That counted as a replacement, so it led nothing for 5 minutes.
+A tenure under two ticks no longer demotes. `TestTwoWrongClocksNeitherOpenSaleNorExpireHold` met the race after an unrelated change of timing, and fails without this.
