@@ -43,7 +43,7 @@ func (c *Client) NewQuorumRecovery(lostNames []string) (*QuorumRecovery, error) 
 			return nil, fmt.Errorf("--lost: node %s is a member of no group, so it has no disk to give up", name)
 		}
 	}
-	for _, group := range c.Config.Layout.ListActiveGroups() {
+	for _, group := range slices.Concat(c.Config.Layout.ListActiveGroups(), listGroupsOfStandbySets(c.Config.Layout)) {
 		lostCount := 0
 		for _, member := range group.Members {
 			if r.isLost(c.Config.Nodes[member].Name) {

@@ -19,10 +19,12 @@ const (
 
 // Report is the merged status of a cluster. Its slices are in the order of the cluster file.
 type Report struct {
-	ClusterID string         `json:"cluster_id"`
-	Nodes     []NodeReport   `json:"nodes"`
-	Groups    []GroupReport  `json:"groups"`
-	Topology  TopologyReport `json:"topology"`
+	ClusterID string        `json:"cluster_id"`
+	Nodes     []NodeReport  `json:"nodes"`
+	Groups    []GroupReport `json:"groups"`
+	// standbyGroups has those of listGroupsOfStandbySets, on which no checkout depends.
+	standbyGroups []GroupReport
+	Topology      TopologyReport `json:"topology"`
 	// FailedPaths is set by CheckPaths.
 	FailedPaths []string `json:"failed_paths,omitempty"`
 }

@@ -67,14 +67,30 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		}
 		report.Groups = append(report.Groups, groupReport)
 	}
+	for _, group := range listGroupsOfStandbySets(c.Config.Layout) {
+		report.standbyGroups = append(report.standbyGroups, report.summarizeGroup(group, statuses))
+	}
 	report.summarizeTopology(c.Config, statuses)
 	return report
 }
 
-// findGroup returns a report without replicas unless the group is active. After a resize, a group's ID is not its index.
+// listGroupsOfStandbySets returns the importing and retired groups whose members host no active one.
+func listGroupsOfStandbySets(l *layout.Layout) (groups []*layout.Group) {
+	for i := range l.Groups {
+		group := &l.Groups[i]
+		if group.State.HasReplicas() && !slices.ContainsFunc(l.ListActiveGroups(), func(active *layout.Group) bool { return active.FindMember(group.Members[0]) >= 0 }) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// findGroup returns a report without replicas if r lacks the group. After a resize, a group's ID is not its index.
 func (r *Report) findGroup(name string) *GroupReport {
-	if i := slices.IndexFunc(r.Groups, func(group GroupReport) bool { return group.Name == name }); i >= 0 {
-		return &r.Groups[i]
+	for _, groups := range [][]GroupReport{r.Groups, r.standbyGroups} {
+		if i := slices.IndexFunc(groups, func(group GroupReport) bool { return group.Name == name }); i >= 0 {
+			return &groups[i]
+		}
 	}
 	return &GroupReport{Name: name}
 }
