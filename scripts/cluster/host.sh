@@ -5,6 +5,7 @@
 #   start                       Start this host's nodes that are not running.
 #   bootstrap                   On the first host of the cluster: create the groups, once all hosts have started.
 #   stop | kill [PERCENT]       Send SIGTERM or SIGKILL to its nodes, or to each with this probability, and wait.
+#   reboot                      Kill its nodes, delete what a reboot would, and start them.
 #   erase                       Kill its nodes and delete their data. The next cluster needs a new create.sh.
 #   load BENCH_FLAG...          Create its shards of the SKUs and accounts.
 #   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
@@ -12,6 +13,7 @@
 #   sample NAME TIME SECONDS    Write the host's and its nodes' counters at TIME and SECONDS later to NAME.HOST.usage.
 #   monitor NAME TIME SECONDS   Write the host's busy and steal time and its nodes' CPU time, each second, to NAME.HOST.cpu.
 #   profile NAME TIME SECONDS   Write a CPU profile of each of its nodes to NAME.NODE.pprof.
+# TIME can be "next": a multiple of 10 s that is 4 to 13 s ahead. Hosts that get the step within a second rarely disagree on it.
 # Environment: CHECKOUTDB (the binary), DATA_DIRECTORY, RUN_DIRECTORY (memory-backed) and OUTPUT_DIRECTORY.
 set -euo pipefail
 directory=${1:?CLUSTER_DIRECTORY is missing}
@@ -27,6 +29,8 @@ mkdir -p "$data_directory" "$run_directory" "$output_directory"
 mapfile -t names < <(awk -v host="$host" '$1 == host && $2 != "load" {print $3}' "$directory/nodes")
 mapfile -t shards < <(awk -v host="$host" '$1 == host && $2 == "load" {print $3}' "$directory/nodes")
 shard_count=$(awk '$2 == "load" {count++} END {print count}' "$directory/nodes")
+
+if [[ $step =~ ^(run|sample|monitor|profile)$ && ${2:-} == next ]]; then set -- "$1" $(((EPOCHSECONDS + 13) / 10 * 10)) "${@:3}"; fi
 
 # Prints the process ID of a node, or fails if it is not running. A process ID can be reused, so the arguments must match.
 find_process() {
@@ -63,6 +67,14 @@ signal_nodes() {
   for pid in "${signalled[@]}"; do
     until has_exited "$pid"; do sleep 0.05; done
   done
+}
+
+# Kills the nodes, and deletes their high-water marks.
+clear_memory() {
+  local cluster_id
+  cluster_id=$(awk -F '"' '/^cluster_id/ {print $2}' "$config/cluster.toml")
+  signal_nodes KILL >/dev/null
+  for name in "${names[@]}"; do rm -rf "${run_directory:?}/$name" "/dev/shm/checkoutdb-node-$name@$cluster_id"; done
 }
 
 run_shards() {
@@ -131,9 +143,10 @@ start) start_nodes ;;
 bootstrap) [[ $host != "$(awk '{print $1; exit}' "$directory/nodes")" ]] || bootstrap_cluster ;;
 stop) signal_nodes TERM "$@" ;;
 kill) signal_nodes KILL "$@" ;;
+reboot) clear_memory && start_nodes ;;
 erase)
-  signal_nodes KILL >/dev/null
-  for name in "${names[@]}"; do rm -rf "${data_directory:?}/$name" "${run_directory:?}/$name"; done
+  clear_memory
+  for name in "${names[@]}"; do rm -rf "${data_directory:?}/$name"; done
   ;;
 load) run_shards load bench --allow-test-orders --prefix scale --skip-audit --duration 0 "$@" ;;
 run)
@@ -159,7 +172,7 @@ profile)
   wait
   ;;
 *)
-  echo "step \"$step\" is not start, bootstrap, stop, kill, erase, load, run, audit, sample, monitor or profile" >&2
+  echo "step \"$step\" is not start, bootstrap, stop, kill, reboot, erase, load, run, audit, sample, monitor or profile" >&2
   exit 2
   ;;
 esac

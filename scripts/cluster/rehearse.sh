@@ -44,7 +44,7 @@ measure_phase() {
   sleep "$2"
   read -r ticks page_count thread_count < <(sum_usage)
   echo "$SECONDS s, $1: $(((ticks - start_ticks) * 100 / $(getconf CLK_TCK) / $2))% CPU, $((page_count * $(getconf PAGESIZE) >> 20)) MiB," \
-    "$thread_count threads, $(awk '$1 == "TCP:" {print $3}' /proc/net/sockstat) sockets"
+    "$thread_count threads, $(awk '$1 == "TCP:" {print $3}' /proc/net/sockstat) sockets on the machine"
 }
 
 trap 'run_step ".*" erase; rm -rf "$RUN_DIRECTORY"' EXIT
@@ -60,7 +60,7 @@ sleep 8
 measure_phase load 4
 run_step a kill >/dev/null
 measure_phase "without zone a" 8
-run_step a start
+run_step a reboot
 measure_phase "its return" 12
 run_step '.*' kill 2 | wc -l | xargs printf '%s nodes killed\n'
 measure_phase "without those" 6

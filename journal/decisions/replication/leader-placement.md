@@ -76,3 +76,6 @@ Wrong guess about that last case: that the trial started too late. It had starte
 
 Nodes now also [fault in their memory](../storage/prefaulting.md) before a peak. In the [second run](../../experiments/performance/forty-machines.md#second-run), with all of this, a transfer to a new leader at 50,000/s cost 0.1 to 0.7 s instead of 2 s.
 Sole leaders still had their one trial, in six of eight sets. With two groups per set, they spread instead.
+
+**Under `check`.** Ten processes with a core each, on a crowded host, ran 70,000/s while two successive inventory leaders were killed and then restarted. The history was clean, and 8 s after each kill the inventory leader led no order group.
+That host overloaded them, so the run gives no latency. `sim/placement` runs the random faults while leaders spread and move.

@@ -88,8 +88,8 @@ for which every node probes every order group. They now skip it above 60 nodes. 
 [Scaling](../../../docs/operating/scaling.md#running-it-on-your-machines) has the steps. What these runs taught about them:
 
 - Create one cluster directory per variant beforehand. `erase`, `start`, `bootstrap` and `load` take about 10 s on 40 machines.
-- Have every host derive `START` by rounding its clock up to a multiple of 10 s, and run `monitor` beside `run`. A power loss also ends that zone's `monitor`.
-- To imitate a reboot, delete `RUN_DIRECTORY` and `/dev/shm/checkoutdb*` before `start`.
+- Pass `next` as `START`, and run `monitor` beside `run`. A power loss also ends that zone's `monitor`.
+- After a power loss that keeps `/dev/shm`, use `reboot` instead of `start`.
 - An audit by four generators of 6 cores took 20 to 140 s for 15 to 34 million orders. An order node stored 58 bytes per order of its group and a payment node 31 per charge, so ten minutes at 250,000/s need about 2.5 GB per node.
 - Four generators used 1.1 to 2 cores each at 250,000/s. Check their steal time first: one with 50% doubled its own p99.
 - Do not use `sample` on hundreds of nodes, because `/metrics` probes every order group.
