@@ -42,6 +42,11 @@ func (c *resizeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	readContext, cancel := c.limitDuration(ctx)
+	defer cancel()
+	if client, err = client.FollowResize(readContext); err != nil {
+		return err
+	}
 	if c.Cancel {
 		return c.cancelResize(ctx, client)
 	}
@@ -72,7 +77,7 @@ func (c *resizeCommand) Run(ctx context.Context) error {
 }
 
 func (c *resizeCommand) cancelResize(ctx context.Context, client *operator.Client) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", c.Timeout))
+	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
 	isCancelled, err := client.CancelResize(ctx)
 	switch {
@@ -88,7 +93,7 @@ func (c *resizeCommand) cancelResize(ctx context.Context, client *operator.Clien
 }
 
 func (c *resizeCommand) executePlan(ctx context.Context, client *operator.Client, plan *operator.ResizePlan) error {
-	startContext, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", c.Timeout))
+	startContext, cancel := c.limitDuration(ctx)
 	defer cancel()
 	if err := client.StartResize(startContext, plan); err != nil || len(plan.Steps) == 0 {
 		return err

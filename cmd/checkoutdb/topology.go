@@ -21,8 +21,12 @@ type changeFlags struct {
 	JSON    bool          `name:"json" help:"Print the result as JSON."`
 }
 
+func (f *changeFlags) limitDuration(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", f.Timeout))
+}
+
 func (f *changeFlags) changeTopology(ctx context.Context, client *operator.Client, change control.TopologyChange) (*layout.Topology, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("no confirmation after %s, and the command is safe to repeat", f.Timeout))
+	ctx, cancel := f.limitDuration(ctx)
 	defer cancel()
 	return client.ChangeTopology(ctx, change)
 }

@@ -24,8 +24,6 @@ const (
 	resizePollInterval = 500 * time.Millisecond
 )
 
-var errNoTopology = errors.New("no node has answered with a topology; a resize needs a running, bootstrapped cluster")
-
 // ErrResizeCancelled is the result of a resize that an operator or the cluster itself has ended early.
 var ErrResizeCancelled = errors.New("the resize was cancelled")
 
@@ -53,12 +51,26 @@ type ResizeStep struct {
 	step layout.Step
 }
 
+// FollowResize returns the client for PlanResize and CancelResize. A plan reaches some nodes a second after its commit, so
+// only the metadata group can confirm that there is none.
+func (c *Client) FollowResize(ctx context.Context) (*Client, error) {
+	known := c.Config.GetTopology()
+	if known.Epoch == 0 {
+		return nil, errors.New("no node has answered with a topology; a resize needs a running, bootstrapped cluster")
+	}
+	if known.IsResizing() {
+		return c, nil
+	}
+	committed, err := c.ChangeTopology(ctx, control.TopologyChange{})
+	if err != nil {
+		return nil, err
+	}
+	return c.applyTopology(known.Merge(committed))
+}
+
 // PlanResize changes nothing. It refuses a resize for which the cluster lacks spares, disk space or a running member.
 func (c *Client) PlanResize(ctx context.Context, orderNodeCount, paymentNodeCount int) (*ResizePlan, error) {
 	topology := c.Config.GetTopology().Clone()
-	if topology.Epoch == 0 {
-		return nil, errNoTopology
-	}
 	statuses := c.collectStatuses(ctx, c.Config.ListActiveNodes())
 	plan := &ResizePlan{OrderNodeCount: orderNodeCount, PaymentNodeCount: paymentNodeCount, IsRunning: topology.IsResizing()}
 	nodeCounts := map[string]int{config.RoleOrder: orderNodeCount, config.RolePayment: paymentNodeCount}
@@ -189,9 +201,6 @@ func (c *Client) StartResize(ctx context.Context, plan *ResizePlan) error {
 
 // CancelResize returns once no resize runs. isCancelled is false if there was none, or if its last step has finished first.
 func (c *Client) CancelResize(ctx context.Context) (isCancelled bool, err error) {
-	if c.Config.GetTopology().Epoch == 0 {
-		return false, errNoTopology
-	}
 	steps, final := c.Config.Layout.ListRemainingSteps()
 	if len(steps) == 0 {
 		return false, nil
