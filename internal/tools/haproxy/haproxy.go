@@ -53,7 +53,10 @@ func (o Options) validate() error {
 }
 
 // node has the arguments of a server line that set its connections.
-type node struct{ Name, SharedServer, UnsharedServer string }
+type node struct {
+	Name, SharedServer, UnsharedServer string
+	IsSpare                            bool
+}
 
 // group has a slot range that includes getSlotOffset.
 type group struct {
@@ -115,12 +118,12 @@ func describeNode(clusterConfig *config.Config, member config.Node) (node, error
 	shared := " proto h2"
 	trust, err := clusterConfig.LoadAPITrust(member)
 	if trust == nil || err != nil {
-		return node{member.Name, server + shared, server}, err
+		return node{member.Name, server + shared, server, clusterConfig.IsSpare(member)}, err
 	}
 	authorityFile, err := quoteArgument(cmp.Or(trust.AuthorityFile, "@system-ca"))
 	hostName, nameErr := quoteArgument(trust.HostName)
 	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s", authorityFile, hostName)
-	return node{member.Name, server + shared + " alpn h2", server}, cmp.Or(err, nameErr)
+	return node{member.Name, server + shared + " alpn h2", server, clusterConfig.IsSpare(member)}, cmp.Or(err, nameErr)
 }
 
 // Generate returns the configuration for a cluster. It refers to files in clusterConfig.Directory, and holds no secret.
