@@ -12,6 +12,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -113,10 +114,16 @@ func (c *connection) HandleInput(data []byte) {
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())
 	}
-	if w.shedCount == shedCount {
+	switch {
+	case w.shedCount == shedCount:
 		w.uploads.countRead(c, len(data), now)
-	} else {
-		w.refusals.countRead(c, len(data), now)
+	case !c.isReadShed: // A connection that is current stays so.
+		w.refusals.addDebt(len(data), now)
+		w.refusals.emptyUntil = message.GetEarlier(w.refusals.emptyUntil, now.Add(maxRefusalDebt))
+	default:
+		if w.refusals.countRead(c, len(data), now); !c.isThrottled {
+			c.conn.RepeatRead()
+		}
 	}
 	if len(w.submissions) >= maxStartedCount {
 		w.loop.SuspendInput()

@@ -27,8 +27,10 @@ const (
 	uploadBytesPerSecond  = 200 << 20
 	discardBytesPerSecond = 25 << 20
 	largeReadSize         = 32 << 10
-	// refusalBytesPerSecond is about a million shed checkouts, which take a quarter of a core.
-	refusalBytesPerSecond = 200 << 20
+	// refusalBytesPerSecond is about 800,000 shed checkouts, which take a fifth of a core.
+	refusalBytesPerSecond = 150 << 20
+	// maxRefusalDebt bounds what the connections that are current, and never paused, take from later ones.
+	maxRefusalDebt = 10 * time.Millisecond
 	// maxStartedCount bounds the requests that a Loop decodes in one iteration, apart from the rest of a read.
 	maxStartedCount = 1024
 )
@@ -52,16 +54,18 @@ type readThrottle struct {
 }
 
 func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
-	if size < largeReadSize {
-		return
-	}
-	debt := max(t.emptyUntil.Sub(now), -t.getDuration(t.burstBytes)) + t.getDuration(size)
-	t.emptyUntil = now.Add(debt)
-	if debt > 0 && !c.isThrottled {
+	if size >= largeReadSize && t.addDebt(size, now) > 0 && !c.isThrottled {
 		c.isThrottled, t.paused = true, append(t.paused, c)
 		c.throttledReadSize = size
 		c.scheduleStateUpdate()
 	}
+}
+
+// addDebt returns the time until the bucket has tokens again.
+func (t *readThrottle) addDebt(size int, now time.Time) time.Duration {
+	debt := max(t.emptyUntil.Sub(now), -t.getDuration(t.burstBytes)) + t.getDuration(size)
+	t.emptyUntil = now.Add(debt)
+	return debt
 }
 
 func (t *readThrottle) getDuration(size int) time.Duration {

@@ -94,7 +94,7 @@ func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker 
 	w.metrics = s.metrics.NewBuffer()
 	w.uploads = readThrottle{bytesPerSecond: uploadBytesPerSecond, burstBytes: largeRequestBytes}
 	w.discards = readThrottle{bytesPerSecond: discardBytesPerSecond, burstBytes: largeRequestBytes}
-	w.refusals = readThrottle{bytesPerSecond: refusalBytesPerSecond, burstBytes: refusalBytesPerSecond / 10, resumesNewest: true}
+	w.refusals = readThrottle{bytesPerSecond: refusalBytesPerSecond, burstBytes: refusalBytesPerSecond / 25, resumesNewest: true}
 	return w
 }
 

@@ -36,9 +36,9 @@ type Conn struct {
 	eventFlags    uint32
 	arrival       arrivalBound
 
-	isFlushScheduled, isBacklogged          bool
-	isPaused, hasEnded, isPeerClosed        bool
-	isClosingWrite, isWriteClosed, isClosed bool
+	isFlushScheduled, isBacklogged, isReadRepeated bool
+	isPaused, hasEnded, isPeerClosed               bool
+	isClosingWrite, isWriteClosed, isClosed        bool
 }
 
 // Adopt moves socket into the Loop, or closes it after an error. session is nil, or a tls.Conn on socket that has
@@ -101,6 +101,9 @@ func (c *Conn) SetReadPaused(isPaused bool) {
 	c.updateEventFlags()
 }
 
+// RepeatRead, from HandleInput, writes the output and reads again in this iteration if more input waits. The caller bounds the repetitions.
+func (c *Conn) RepeatRead() { c.isReadRepeated = true }
+
 // CloseWrite ends the output once it is written. Reading continues.
 func (c *Conn) CloseWrite() {
 	c.isClosingWrite = true
@@ -145,21 +148,27 @@ func (c *Conn) handleEvent(flags uint32) {
 	}
 	switch {
 	case flags&unix.EPOLLIN != 0 && c.eventFlags&unix.EPOLLIN != 0:
-		c.readInput()
+		for c.readInput() {
+			if c.flushOutput(); c.isClosed || len(c.unsent) > 0 {
+				break
+			}
+		}
 	case flags&(unix.EPOLLERR|unix.EPOLLHUP) != 0: // These cannot be masked.
 		c.endInput(unix.ECONNRESET)
 	}
 	c.updateEventFlags()
 }
 
-func (c *Conn) readInput() {
+// readInput reports whether another read follows at once.
+func (c *Conn) readInput() (isRepeated bool) {
 	buffer := c.loop.buffers.received
+	c.isReadRepeated = false
 	c.advanceArrivalBound()
 	size, err := rawsocket.ReadDescriptor(uintptr(c.descriptor), buffer)
 	c.loop.hasBacklog = c.loop.hasBacklog || size == len(buffer)
 	switch {
 	case errors.Is(err, errWouldBlock):
-		return
+		return false
 	case c.session != nil:
 		c.decryptInput(buffer[:size])
 	case size > 0:
@@ -171,6 +180,7 @@ func (c *Conn) readInput() {
 	} else if size == 0 && !c.hasEnded {
 		c.endInput(io.EOF)
 	}
+	return c.isReadRepeated && size == len(buffer) && !c.hasEnded
 }
 
 func (c *Conn) decryptInput(ciphertext []byte) {
