@@ -12,7 +12,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -118,10 +117,9 @@ func (c *connection) HandleInput(data []byte) {
 	case w.shedCount == shedCount:
 		w.uploads.countRead(c, len(data), now)
 	case !c.isReadShed: // A connection that is current stays so.
-		w.refusals.addDebt(len(data), now)
-		w.refusals.emptyUntil = message.GetEarlier(w.refusals.emptyUntil, now.Add(maxRefusalDebt))
+		w.refusals.countUnpausedRead(len(data), now)
 	default:
-		if w.refusals.countRead(c, len(data), now); !c.isThrottled {
+		if w.refusals.countRead(c, len(data), now); !c.isThrottled { // At one read per iteration, it might never catch up.
 			c.conn.RepeatRead()
 		}
 	}

@@ -29,8 +29,6 @@ const (
 	largeReadSize         = 32 << 10
 	// refusalBytesPerSecond is about 800,000 shed checkouts, which take a fifth of a core.
 	refusalBytesPerSecond = 150 << 20
-	// maxRefusalDebt bounds what the connections that are current, and never paused, take from later ones.
-	maxRefusalDebt = 10 * time.Millisecond
 	// maxStartedCount bounds the requests that a Loop decodes in one iteration, apart from the rest of a read.
 	maxStartedCount = 1024
 )
@@ -59,6 +57,12 @@ func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
 		c.throttledReadSize = size
 		c.scheduleStateUpdate()
 	}
+}
+
+// countUnpausedRead takes tokens for a read that no lack of them delays, and so can cause only a short debt.
+func (t *readThrottle) countUnpausedRead(size int, now time.Time) {
+	const maxDebt = 10 * time.Millisecond
+	t.emptyUntil = now.Add(min(t.addDebt(size, now), maxDebt))
 }
 
 // addDebt returns the time until the bucket has tokens again.

@@ -1,6 +1,9 @@
 package eventloop
 
 import (
+	"bytes"
+	"crypto/rand"
+	"io"
 	"testing"
 	"time"
 
@@ -68,4 +71,46 @@ func TestSuspendedInputContinuesAfterFlush(t *testing.T) {
 			t.Errorf("%d sockets were read between two flushes, expected 1", maxInputCount)
 		}
 	})
+}
+
+// repeatingHandler echoes, and counts the most input between two flushes.
+type repeatingHandler struct {
+	echoHandler
+	unflushedBytes, maxUnflushedBytes int
+}
+
+func (h *repeatingHandler) HandleInput(data []byte) {
+	h.unflushedBytes += len(data)
+	h.maxUnflushedBytes = max(h.maxUnflushedBytes, h.unflushedBytes)
+	h.conn.RepeatRead()
+	h.echoHandler.HandleInput(data)
+}
+
+func TestRepeatedReadsPassTheLimitOfOneIterationAndKeepTheirOrder(t *testing.T) {
+	_, l := startScheduler(t, 1)
+	expected := make([]byte, 24<<20)
+	_, _ = rand.Read(expected)
+	for _, hasTLS := range []bool{false, true} {
+		client, echo := connectEcho(t, l, hasTLS)
+		handler := &repeatingHandler{echoHandler: *echo}
+		l.Call(func() {
+			echo.conn.handler = handler
+			l.AddFlusher(func(time.Time) time.Time {
+				handler.unflushedBytes = 0
+				time.Sleep(time.Millisecond) // The socket fills meanwhile.
+				return time.Time{}
+			})
+		})
+		go func() {
+			_, _ = client.Write(expected) // A failure shortens the echo.
+			_ = client.CloseWrite()
+		}()
+		actual, err := io.ReadAll(client)
+		requireNoError(t, err)
+		l.Call(func() {
+			if !bytes.Equal(actual, expected) || handler.maxUnflushedBytes <= MaxReadSize+1<<16 {
+				t.Errorf("with hasTLS %t, %d of %d bytes returned, and one iteration read at most %d", hasTLS, len(actual), len(expected), handler.maxUnflushedBytes)
+			}
+		})
+	}
 }
