@@ -39,7 +39,37 @@ That replaces "after 32 refusals in a row", which examined four requests for eac
 
 The load simulator charged 500 ns including the socket, and now 300. At 500 ns, an intermediate version committed 26,300/s in its threefold test, which requires 34,000.
 
-Beyond 200 MiB/s of refused input, a loop pauses connections, and resumes the one that it paused last. With equal shares all would be late, and nothing would commit.
+## More than a loop can refuse
+
+At ten times the rate, refusing everything takes the loop's whole share of the cores. All connections are then late, and nothing is admitted although the limit has room.
+So a loop reads at most 150 MiB/s of refused input, pauses only late connections, and resumes the one that it paused last. It reads that one repeatedly, since one read per iteration was slower than its arrivals.
+
+A quiet 32-core machine without steal time, `--capacity 50000`, one run each:
+
+| Build | Threefold | Tenfold | Retries that the client could not send |
+|---|--:|--:|--:|
+| 200 MiB/s, any connection pauses, one read per iteration | 172% | 80% | 16 and 61% |
+| **150 MiB/s, only late ones pause, repeated reads** | 177% | 100% | 0.2 and 71% |
+
+No run had an election, and every second after the last retry had a p99 of at most 22 ms. The sustained rate was not searched for, and other changes had raised it, so 50,000/s flatters these shares.
+The old build did not run on that machine. On the busy host, at 45,000/s, the second build gave 81 and 32%: there the Go client left the leader, and ten nodes then refused on two cores. One run of the first build there had four changes of leader, whose cause was not found.
+
+`scenario overload` committed 73% of 80,600/s with the first build. Its generator was 2.8 s late, which remains to be fixed.
+
+## A zone's loss
+
+The run with waits of 16.5 s was not reproduced. Three of the causes above fit it: a node with one core has one thread, whose rounds hid its sockets; a new inventory leader is slow; and mass timeouts limited the gateways.
+With all changes, one run at 130,000/s instead of 90,000/s had a longest wait of 441 ms, and a worst other second of 135 ms.
+
+In the simulator, clients without a budget wait 1.34 to 1.44 s in four seeds, and nothing is shed at the loss. Before, the best seeds waited 1.2 s, and three of five 2.6 to 3.2 s.
+No healthy leader was replaced in 150 seeds of a sudden overload, against one before, which is too few to call that fixed. A saturated leader on a slow link still keeps its groups.
+
+On forty machines with 46 groups, four Go clients retried 16 times their offered rate, because each group had its own 1,600 retries per second. Beyond four groups, they now share 6,400. That was tested only in a unit test.
+
+## All scenarios
+
+To fit one call on the quiet machine, three clusters ran at once. That caused up to 45% steal time, probably from first touches of memory, and all 36 misses had over 14%. They need a run of one cluster at a time.
+The load simulator still has the earlier thread balancer. It also let a machine send the packets of an iteration that outlasted its power failure, which is fixed.
 
 ## What failed
 
