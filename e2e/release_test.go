@@ -13,10 +13,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/history"
@@ -73,8 +76,7 @@ func createFixtureConfig(t *testing.T, directory string) error {
 	if err != nil {
 		return err
 	}
-	orderNodes := slices.DeleteFunc(slices.Clone(stored.Nodes), func(node config.Node) bool { return node.Role != config.RoleOrder })
-	topology, err := devcluster.BuildTopology(devcluster.Options{OrderNodeCount: len(orderNodes), BasePort: clustertest.ReservePorts(t, len(stored.Nodes)*devcluster.PortsPerNode)})
+	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: 1}) // Only the credentials of this cluster are used.
 	if err != nil {
 		return err
 	}
@@ -82,25 +84,67 @@ func createFixtureConfig(t *testing.T, directory string) error {
 	if _, err = config.Create(stored.Directory, topology); err == nil {
 		err = os.Remove(stored.GetBootstrapPath()) // It belongs to the new cluster ID, and earlier releases have none.
 	}
-	for _, node := range topology.Nodes {
-		if err == nil {
-			stored, err = stored.ReplaceNode(node.Name, node.PeerAddress, node.APIAddress)
+	basePort := clustertest.ReservePorts(t, len(stored.Nodes)*devcluster.PortsPerNode)
+	for i, node := range stored.Nodes {
+		if port := basePort + i*devcluster.PortsPerNode; err == nil {
+			stored, err = stored.ReplaceNode(node.Name, devcluster.FormatLoopbackAddress(port), devcluster.FormatLoopbackAddress(port+1))
 		}
 	}
 	return err
 }
 
+// The second fixture has retired groups, and the backup is from before its resize.
 func TestWriteReleaseFixture(t *testing.T) {
 	if *fixtureName == "" {
 		t.Skip("-fixture NAME writes a fixture")
 	}
-	c := startCheckedCluster(t, clustertest.Options{})
+	t.Run("plain", func(t *testing.T) { writeFixture(t, *fixtureName, false) })
+	t.Run("resized", func(t *testing.T) { writeFixture(t, *fixtureName+"-resized", true) })
+}
+
+// sendHoldsSalesAndPartialRefunds adds what the random workload may lack. One hold of each probe customer stays active.
+func (c *checkedCluster) sendHoldsSalesAndPartialRefunds() {
+	c.keyCount++
+	sale := client.Sale{Price: 3, StartsAt: time.Now().Add(-time.Hour).Truncate(time.Second), PurchaseLimit: new(int64(2))}
+	sale.EndsAt = sale.StartsAt.AddDate(50, 0, 0)
+	line := client.Line{SKU: c.AddPrefix(fmt.Sprint("sale-sku-", c.keyCount)), Quantity: 1, UnitPrice: sale.Price}
+	c.RequireNoError(c.CreateRows(c.t.Context(), nil, []client.NewSKU{{SKU: line.SKU, Price: 7, Stock: 100, Sale: &sale}}))
+	for _, customer := range c.probeCustomers {
+		send := func(key string, request history.Request) *history.Response {
+			if request.Owner = customer; key != "" {
+				request.Key = fmt.Sprint(key, "-", c.keyCount)
+			}
+			call := c.sendUntilAnswered([]history.Request{request})[0]
+			if !call.IsCommitted() && call.Response.Status != "released" {
+				c.t.Fatalf("expected a commit: %v", call)
+			}
+			return &call.Response
+		}
+		hold := history.Request{Operation: history.Hold, Lines: append([]client.Line{line}, c.probeLines...), Amount: 24 * 60 * 60}
+		send("", history.Request{Operation: history.Release, HoldID: send("released", hold).HoldID})
+		orderID := send("sale", history.Request{Operation: history.Checkout, HoldID: send("used", hold).HoldID, Lines: hold.Lines}).OrderID
+		send("active", hold)
+		send("part", history.Request{Operation: history.Refund, OrderID: orderID, IsPartial: true, Amount: 2, Lines: []client.Line{{SKU: line.SKU, Quantity: 1}}, Restock: true})
+	}
+}
+
+func writeFixture(t *testing.T, name string, isResized bool) {
+	var options clustertest.Options
+	if isResized {
+		options.SpareOrderNodeCount = layout.ReplicaCount
+	}
+	c := startCheckedCluster(t, options)
 	c.startWorkload()
 	c.waitForProgress()
 	c.workload.Stop()
+	c.sendHoldsSalesAndPartialRefunds()
 	staging := t.TempDir()
 	takeBackup(c.Cluster, filepath.Join(staging, backupDirectoryName))
 	c.saveWrites(filepath.Join(staging, backupHistoryFileName))
+	if isResized {
+		c.RequireCommand("resize", "--order-nodes", "10", "--payment-nodes", "5")
+		c.RequireCommand("status", "--wait", "2m")
+	}
 	c.prepareProbeCheckouts(true)
 	c.waitForCheckpoints()
 	// The next checkpoints are at least ten seconds away, so what follows is only in the log.
@@ -112,6 +156,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	}
 	c.requireCommitted(refunds)
 	c.sendUntilAnswered(declines)
+	c.sendHoldsSalesAndPartialRefunds()
 	c.prepareProbeCheckouts(true)
 	c.prepareProbeCheckouts(false)
 	c.RequireNoError(c.Kill(c.ListNodes()...))
@@ -125,7 +170,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 		t.Fatalf("the fixture has %d bytes, expected at most %d", len(archive), maxFixtureBytes)
 	}
 	c.RequireNoError(os.MkdirAll(fixtureDirectory, 0o755))
-	c.RequireNoError(os.WriteFile(filepath.Join(fixtureDirectory, *fixtureName+fixtureSuffix), archive, 0o644))
+	c.RequireNoError(os.WriteFile(filepath.Join(fixtureDirectory, name+fixtureSuffix), archive, 0o644))
 }
 
 func (c *checkedCluster) saveWrites(path string) {

@@ -19,9 +19,11 @@ import (
 
 // pointStatesByFixture has the result of a backup into each fixture's backup directory, which the first release lacks.
 var pointStatesByFixture = map[string][]string{
-	"format-1":  {"latest"},
-	"release-2": {"included", "latest"},
-	"release-3": {"included", "latest"},
+	"format-1":          {"latest"},
+	"release-2":         {"included", "latest"},
+	"release-3":         {"included", "latest"},
+	"release-4":         {"included", "latest"},
+	"release-4-resized": {"included", "latest"},
 }
 
 func TestBackupsOfEarlierReleasesSurviveLaterBackupsAndRestoreWhole(t *testing.T) {

@@ -80,14 +80,14 @@ func requireUnverifiedTransfers(t *testing.T, sources []string) []string {
 // The fixtures' clusters were killed with undecided prepares and undelivered decisions.
 func TestSalvageOfDisksOfEarlierReleases(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"format-1", "format-2", "release-2", "release-3"} {
+	for _, name := range []string{"format-1", "format-2", "release-2", "release-3", "release-4", "release-4-resized"} {
 		t.Run(name, func(t *testing.T) {
 			directory := extractFixture(t, name)
 			dumps, output := dumpFixture(t, directory)
 			if strings.Contains(output, "damage") {
 				t.Errorf("dump reports damage:\n%s", output)
 			}
-			if name != "release-3" { // Their participants stored no position of their transfers.
+			if name < "release-3" { // Their participants stored no position of their transfers.
 				dumps = requireUnverifiedTransfers(t, dumps)
 			}
 			result := runSalvage(t, dumps...)

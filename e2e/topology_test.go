@@ -217,25 +217,16 @@ func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	}
 	c := startCheckedCluster(t, clustertest.Options{Binary: link})
 	c.startWorkload()
-	installInZones := func(binary string, zones ...string) {
-		c.RequireNoError(os.Remove(link))
-		c.RequireNoError(os.Symlink(binary, link))
-		for _, zone := range zones {
-			c.RequireNoError(c.Restart(devcluster.RestartOptions{Graceful: true}, c.RequireNodes("zone:"+zone)...))
-			c.RequireCommand("status", "--wait", "2m")
-			c.waitForProgress()
-		}
-	}
 	requireCommandOutput(c, "Cluster version 1 is active", "finalize-upgrade")
-	installInZones(next, "a", "b")
+	c.installInZones(link, next, "a", "b")
 	clustertest.WaitUntil(t, "finalize-upgrade names the old nodes", func() error {
 		if output, err := c.RunCommand("finalize-upgrade"); err == nil || !strings.Contains(err.Error(), "error: order-3, payment-3 must be upgraded") {
 			return fmt.Errorf("it printed %q with the error %w", output, err)
 		}
 		return nil
 	})
-	installInZones(current, "a")
-	installInZones(next, "a", "c")
+	c.installInZones(link, current, "a")
+	c.installInZones(link, next, "a", "c")
 	clustertest.WaitUntil(t, "finalize-upgrade succeeds", func() error {
 		_, err := c.RunCommand("finalize-upgrade")
 		return err

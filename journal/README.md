@@ -149,6 +149,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/topology
 
+- [How the formats of a release stay frozen](decisions/topology/frozen-formats.md)
 - [One group per replica set or several](decisions/topology/group-counts.md)
 - [A live topology that no checkout needs](decisions/topology/live-topology.md)
 - [A replaced machine that still runs](decisions/topology/node-replacement.md)

@@ -181,8 +181,12 @@ func (a *Agent) mergeTopology(other *layout.Topology) {
 	a.postToReplica(topologyAdopted{a.Topology})
 }
 
+func encodeCopy(topology *layout.Topology) []byte {
+	return append([]byte{byte(message.TopologyCopy)}, topology.Encode()...)
+}
+
 func (a *Agent) setTopology(topology *layout.Topology) {
-	a.Topology, a.stamp, a.copyPayload = topology, topology.ComputeStamp(), append([]byte{byte(message.TopologyCopy)}, topology.Encode()...)
+	a.Topology, a.stamp, a.copyPayload = topology, topology.ComputeStamp(), encodeCopy(topology)
 	generations := a.Topology.ListGenerations()
 	for i, m := range a.members {
 		if number := generations.Get(m.node).GetBindingNumber(); number != m.bindingNumber {

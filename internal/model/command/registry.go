@@ -48,7 +48,7 @@ var registry = []Definition{
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},
 	{Type: CatalogWrite, Name: "CatalogWrite", Kinds: inventoryKinds, Since: version.Initial},
 	{Type: ParticipantReconciled, Name: "ParticipantReconciled", Kinds: participantKinds, Since: version.Initial},
-	{Type: BatchWithRows, Name: "BatchWithRows", Kinds: participantKinds, Since: version.Initial},
+	{Type: BatchWithRows, Name: "BatchWithRows", Kinds: []layout.Kind{layout.Payment}, Since: version.Initial},
 	{Type: Refusals, Name: "Refusals", Kinds: inventoryKinds, Since: version.Initial},
 	{Type: StockVerified, Name: "StockVerified", Kinds: inventoryKinds, Since: version.Initial},
 

@@ -41,8 +41,8 @@ func SplitTrailer(payload []byte) (body, trailer []byte) {
 
 // batchItem is a prepare or a decision.
 type batchItem struct {
-	itemType commit.ItemType
-	attempt  schema.AttemptID
+	Type    commit.ItemType
+	attempt schema.AttemptID
 }
 
 // ParseBatch returns no items for other messages than a message.StreamBatch.
@@ -52,8 +52,8 @@ func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 		return header, nil
 	}
 	for header = commit.ReadHeader(&reader); reader.HasMore(); {
-		item := batchItem{itemType: commit.ItemType(reader.ReadUint8())}
-		switch item.itemType {
+		item := batchItem{Type: commit.ItemType(reader.ReadUint8())}
+		switch item.Type {
 		case commit.PrepareItem:
 			var prepare commit.Prepare
 			_ = prepare.Decode(reader.ReadBytes()) // A malformed one stops its participant.
@@ -112,9 +112,9 @@ func (s *Simulation) observeMessage(m message.Message) {
 	}
 	header, items := ParseBatch(m)
 	for _, item := range items {
-		if item.attempt.Term < header.Term && item.itemType == commit.CommitItem {
+		if item.attempt.Term < header.Term && item.Type == commit.CommitItem {
 			s.Counters["recovered commits"]++
-		} else if item.attempt.Term < header.Term && item.itemType == commit.AbortItem {
+		} else if item.attempt.Term < header.Term && item.Type == commit.AbortItem {
 			s.Counters["recovered aborts"]++
 		}
 	}

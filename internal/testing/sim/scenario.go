@@ -187,7 +187,7 @@ func IsVote(m message.Message) bool { return ParseVotes(m) != nil }
 func HasItem(m message.Message, itemType commit.ItemType) bool {
 	_, items := ParseBatch(m)
 	for _, item := range items {
-		if item.itemType == itemType {
+		if item.Type == itemType {
 			return true
 		}
 	}

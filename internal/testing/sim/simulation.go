@@ -122,7 +122,7 @@ func (s *Simulation) RunProtected(script func()) (result Result) {
 	}
 	s.StartBootstrap()
 	script()
-	return result
+	return Result{Err: s.recordLogs()}
 }
 
 // ClearFaultsAndWaitForRecovery ends all faults, and waits without client requests until the cluster has recovered.

@@ -1,0 +1,19 @@
+package reshard
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/golden"
+)
+
+func TestFormatsAreFrozen(t *testing.T) {
+	values := golden.Values{}
+	l := &leader{Resharder: &Resharder{Options: Options{Group: &layout.Group{ID: 11}}}}
+	l.step.Number = 12
+	values.Add("message.Reshard", l.newPayload(pageRequest))
+	golden.AddAppended(values, "message.Reshard/pageQuery", (*pageQuery).append)
+	golden.AddAppended(values, "message.Reshard/page", (*page).append)
+	golden.AddSamples(values, "reshard.changeCursor", (*changeCursor).encode)
+	golden.Require(t, "reshard", values)
+}
