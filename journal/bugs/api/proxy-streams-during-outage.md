@@ -20,6 +20,8 @@ With two of the set's nodes left, the healthy share was at least 70% in one run.
 
 With more streams, the proxy resent about 20,000 copies/s to the failed group, and its threads were 9 to 20% idle. One client could thus slow every other, so the change was dropped.
 
+A circuit breaker from slow health checks (no member has led for 5 s) was judged on paper. The streams fill before it opens, it misses a failed payment group, and it would refuse everything for a group that a resize has retired.
+
 **Left to try.** A limit per group on the requests in progress, or a retry budget per group, that an ordinary failover at peak load does not reach.
 
 **Tests.** `TestUnavailableGroupOccupiesStreamsAsExpected` and `TestUnavailableGroupOccupiesConnectionsAsExpected`, both expected failures.

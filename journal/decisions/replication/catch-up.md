@@ -47,7 +47,7 @@ Entries under 8 KiB stay whole, and so do all entries once the window has outgro
 
 A recovery asks for a new target after 2 s in which its log has not grown, and the new fence restarts the entry's fragments. At 0.5 Mbit/s, a rebooted member therefore received nothing in 120 s.
 A fragment now counts as progress, and it takes 90 s (`TestRecoveryOutlastsLargeEntriesOnSlowLink`). Reading found that, in a search for the stall above. 2,500 random seeds with all windows and rates
-shrunk to bytes, so that they apply to the simulator's small logs, found no other.
+shrunk to bytes, so that they apply to the simulator's small logs, found no other. Nor did 199 rounds of erased disks, reboots, pauses and partitions on real processes under load, whose longest rejoin took 2.8 s. The cause of that stall is still not shown.
 
 ## What the rate costs an empty disk
 
