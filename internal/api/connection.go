@@ -99,7 +99,8 @@ func (c *connection) HandleInput(data []byte) {
 	}
 	w := c.worker
 	shedCount := w.shedCount
-	c.isReadShed, c.hasShed = w.backlog.ShedRead(now, c.conn.GetEarliestArrival(), len(data), &c.lateSince), false
+	_, isMultiplexed := c.session.(*http2.Session) // Pipelined requests wait for each other, however idle the Loop is.
+	c.isReadShed, c.hasShed = isMultiplexed && w.backlog.ShedRead(now, c.conn.GetEarliestArrival(), len(data), &c.lateSince), false
 	if c.session == nil {
 		data = c.selectProtocol(data)
 	}
@@ -119,6 +120,7 @@ func (c *connection) HandleInput(data []byte) {
 	case !c.isReadShed: // A connection that is current stays so.
 		w.refusals.countUnpausedRead(len(data), now)
 	default:
+		w.backlog.ObserveShedWrites(now)
 		if w.refusals.countRead(c, len(data), now); !c.isThrottled { // At one read per iteration, it might never catch up.
 			c.conn.RepeatRead()
 		}
@@ -198,6 +200,9 @@ func (c *connection) updateState(now time.Time) {
 	case state.IsFinished && !c.isLingering:
 		c.isLingering = true
 		c.conn.CloseWrite()
+	}
+	if backlogSize > maxUnsentBytes { // The client's own reading delays its input.
+		c.lateSince = time.Time{}
 	}
 	c.conn.SetReadPaused(c.isThrottled || state.IsInputFull || backlogSize > maxUnsentBytes)
 	c.updateHeldBytes(state)

@@ -136,6 +136,19 @@ func TestConcurrentUploadsAllFinish(t *testing.T) {
 	clients.Wait()
 }
 
+func TestThrottledUploadLimitsNoShopper(t *testing.T) {
+	runWithBothProtocols(t, func(t *testing.T) {
+		f := newFixture(t, respondWithCommit)
+		for _, w := range f.server.workers {
+			w.loop.Call(func() { w.uploads.bytesPerSecond, w.uploads.burstBytes = 512<<10, 0 })
+		}
+		f.send("POST /v1/checkouts/batch", padBody(formatBatch("c"), largeRequestBytes)).expectResponse(200)
+		for _, w := range f.server.workers {
+			w.loop.Call(func() { expectEqual(t, "IsOverloaded", false, w.backlog.IsOverloaded(w.loop.Now())) })
+		}
+	})
+}
+
 func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 	runWithBothProtocols(t, func(t *testing.T) {
 		f := newFixture(t, respondWithCommit)

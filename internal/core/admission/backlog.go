@@ -26,12 +26,11 @@ func (b *InputBacklog) ShedRead(now, arrivedAt time.Time, size int, lateSince *t
 	case lateSince.IsZero():
 		*lateSince = now
 	}
-	if !b.IsOverloaded(now) && now.Sub(*lateSince) < MaxLateDuration { // The backlog of a pause is gone sooner.
-		return false
-	}
-	b.overloadedUntil = now.Add(overloadMemory)
-	return true
+	return b.IsOverloaded(now) || now.Sub(*lateSince) >= MaxLateDuration // The backlog of a pause is gone sooner.
 }
 
-// IsOverloaded reports whether a read was shed within the last overloadMemory.
+// ObserveShedWrites follows a shed read that had writes. A throttled upload is late too, and says nothing about the loop.
+func (b *InputBacklog) ObserveShedWrites(now time.Time) { b.overloadedUntil = now.Add(overloadMemory) }
+
+// IsOverloaded reports whether late writes were shed within the last overloadMemory.
 func (b *InputBacklog) IsOverloaded(now time.Time) bool { return now.Before(b.overloadedUntil) }

@@ -29,6 +29,8 @@ func TestInputBacklogShedsLateReadsOnlyOnceTheyLast(t *testing.T) {
 		now = now.Add(step.elapsed)
 		if isShed := backlog.ShedRead(now, now.Add(-step.age), step.size, &lateSince); isShed != step.isShed {
 			t.Errorf("ShedRead is %t for %s", isShed, step.name)
+		} else if isShed {
+			backlog.ObserveShedWrites(now)
 		}
 	}
 }

@@ -88,7 +88,9 @@ func (s *server) readRequests() {
 			} else {
 				s.refuseRequest(a, p.costs.Refusal)
 			}
-			hasShed = true
+			if hasShed = true; isMultiplexedWrite && isReadShed {
+				s.backlog.ObserveShedWrites(now)
+			}
 		default:
 			a.FollowsBacklog = a.isMultiplexed && s.backlog.IsOverloaded(now)
 			s.startRequest(a)

@@ -80,5 +80,6 @@ The load simulator still has the earlier thread balancer. It also let a machine 
 | A budget of 2 ms per poll | It also limited the refusals, and sockets fell 3.7 s behind. The budget counts started requests instead. |
 | No signal from timeouts at all | Starved simulated nodes committed 541/s of 15,000: their queue is in a mailbox |
 | Late answers of any group as that signal | A stall shed 7,800 requests, because reads of SKUs in doubt are late |
+| Any late read as the sockets' signal | A throttled upload is late too, and turned on the shoppers' limits (`TestThrottledUploadLimitsNoShopper`). That may explain the failed requests of `greedy/batches`, which was not run again. Only shed HTTP/2 writes count now. |
 | One target latency of 100 ms | Nodes that need 200 ms at any load committed 31% of their capacity. A small limit now tolerates 300 ms. |
 | A detector of growing queues at the gateway | Not built. Calls that wait for one unavailable participant would shed all others. |
