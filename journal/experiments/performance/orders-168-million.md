@@ -1,0 +1,23 @@
+# Cost per checkout up to 168 million orders
+
+Ten `dev` nodes at 10d7f2f5 and the generator on a quiet machine of 32 vCPUs, with one disk of 78 GB for all, which ended the run. The standard workload
+ran at 350,000/s in twelve runs of 39 s, each after a ramp of 2 s, without an audit. It is one series.
+
+| Million orders | Node µs | Busiest node, µs | Bytes written | Largest peak RSS, MiB | p50/p99, ms | Steal, % |
+|--:|--:|--:|--:|--:|---|--:|
+| 14 | 38.6 | 17.6 | 1,166 | 1,307 | 22/55 | 3.8 |
+| 28 | 38.9 | 17.5 | 1,174 | 1,373 | 20/36 | 0.5 |
+| 42 | 40.3 | 18.0 | 1,286 | 1,565 | 22/1,196 | 2.4 |
+| 56 | 39.7 | 17.8 | 1,254 | 1,565 | 22/244 | 1.7 |
+| 70 | 38.2 | 17.5 | 1,234 | 1,617 | 20/1,409 | 0.1 |
+| 84 | 38.8 | 17.6 | 1,305 | 1,675 | 21/2,589 | 0.3 |
+| 98 | 37.7 | 17.1 | 1,213 | 1,675 | 18/34 | 0.1 |
+| 112 | 37.6 | 16.8 | 1,292 | 1,675 | 18/256 | 0.0 |
+| 126 | 36.6 | 16.7 | 1,247 | 1,715 | 18/1,180 | 0.0 |
+| 140 | 38.0 | 17.5 | 1,308 | 1,865 | 20/2,458; 70,047 errors | 0.1 |
+| 154 | 40.4 | 18.7 | 1,306 | 1,879 | 20/2,228 | 0.5 |
+| 168 | 40.2 | 18.1 | 1,355 | 1,892 | 22/3,703 | 0.3 |
+
+**The CPU time is flat** within its noise of 5%, and the bytes grow by 16%. An order takes 446 bytes of disk on all replicas.
+
+**The tail is not.** Nine of the twelve runs had a stall of 0.2 to 4 s, most of them without steal time.
