@@ -29,7 +29,7 @@ import (
 
 const (
 	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
-	// fifth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
+	// tenth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
 	minExpiryWindow, maxExpiryWindow = 384, 4096
 	// Expiries start evenly, at a rate per second that grows with the square of their delay and is lateExpiryRate at
 	// maxExpiryDelay. A whole window at once would fill a thread that the node's groups still share, and delay its clients.
@@ -203,7 +203,7 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 // getExpiryLimits returns the most running expiries, and the time between two starts.
 func getExpiryLimits(lateMilliseconds int64) (window int, spacing time.Duration) {
 	lateness := float64(lateMilliseconds) / float64(maxExpiryDelay.Milliseconds())
-	return int(min(minExpiryWindow*(1+5*lateness), maxExpiryWindow)), time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
+	return int(min(minExpiryWindow*(1+10*lateness), maxExpiryWindow)), time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
 }
 
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
