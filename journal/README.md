@@ -171,6 +171,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Forty machines of 2 cores](experiments/performance/forty-machines.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
+- [Cost per checkout up to 168 million orders](experiments/performance/orders-168-million.md)
 - [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)
 - [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
 - [Scaling out](experiments/performance/scaling.md)

@@ -17,30 +17,19 @@ const (
 	// yieldInterval is how long an event loop waits for the core of a task that is late by at most maxLag.
 	yieldInterval = 100 * time.Microsecond
 	maxLag        = 200 * time.Millisecond
-	// A deferrable transfer that exceeds maxTransferTime shows a queue at the disk. The next one waits backoffFactor
-	// times that excess, up to maxBackoff, which leaves the disk to the log and the checkpoints.
-	maxTransferTime, maxBackoff = 4 * time.Millisecond, 200 * time.Millisecond
-	backoffFactor               = 4
 )
 
 // Budget limits the number of tasks that use a processor at the same time.
-type Budget struct {
-	slots chan struct{}
-	// transferSlot is held during a transfer of a deferrable task, and its backoff.
-	transferSlot chan struct{}
-}
+type Budget struct{ slots chan struct{} }
 
 // NewBudget returns a Budget of slotCount processors.
-func NewBudget(slotCount int) *Budget {
-	return &Budget{make(chan struct{}, slotCount), make(chan struct{}, 1)}
-}
+func NewBudget(slotCount int) *Budget { return &Budget{make(chan struct{}, slotCount)} }
 
 // Task is one goroutine's share of a Budget. A nil Task is unlimited.
 type Task struct {
-	ctx          context.Context
-	budget       *Budget
-	getRate      func() float64
-	isDeferrable bool
+	ctx     context.Context
+	budget  *Budget
+	getRate func() float64
 	// dueAt is when the finished steps were due.
 	dueAt     time.Time
 	yieldedAt time.Time
@@ -51,34 +40,6 @@ func (b *Budget) RunTask(ctx context.Context, getRate func() float64, work func(
 	b.slots <- struct{}{}
 	defer func() { <-b.slots }()
 	return work(&Task{ctx: ctx, budget: b, getRate: getRate, dueAt: time.Now()})
-}
-
-// RunDeferrableTask is RunTask for work that may fall behind for minutes.
-func (b *Budget) RunDeferrableTask(ctx context.Context, getRate func() float64, work func(*Task) error) error {
-	return b.RunTask(ctx, getRate, func(task *Task) error {
-		task.isDeferrable = true
-		return work(task)
-	})
-}
-
-// RunTransfer is RunBlocking for one large read or write. A budget's deferrable tasks make one at a time.
-func (t *Task) RunTransfer(transfer func() error) error {
-	if t == nil || !t.isDeferrable {
-		return t.RunBlocking(transfer)
-	}
-	return t.RunBlocking(func() error {
-		select {
-		case t.budget.transferSlot <- struct{}{}:
-			defer func() { <-t.budget.transferSlot }()
-		case <-t.ctx.Done(): // The next FinishStep ends the task.
-		}
-		startedAt := time.Now()
-		err := transfer()
-		if excess := time.Since(startedAt) - maxTransferTime; excess > 0 {
-			_ = Sleep(t.ctx, min(backoffFactor*excess, maxBackoff))
-		}
-		return err
-	})
 }
 
 // RunBlocking lends the task's slot to other tasks while operation waits for a disk, a peer or a timer.

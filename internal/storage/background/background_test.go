@@ -1,7 +1,6 @@
 package background
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,30 +41,4 @@ func TestBlockedTaskLendsItsSlot(t *testing.T) {
 			return task.RunBlocking(func() error { <-hasRun; return nil })
 		})
 	})
-}
-
-func TestDeferrableTransfersTakeTurnsAndLeaveSlowDisk(t *testing.T) {
-	for _, test := range []struct {
-		isDeferrable           bool
-		transferTime, expected time.Duration
-	}{{false, 10 * time.Millisecond, 10 * time.Millisecond}, {true, time.Millisecond, 3 * time.Millisecond}, {true, 10 * time.Millisecond, 102 * time.Millisecond}} {
-		synctest.Test(t, func(t *testing.T) {
-			budget, start := NewBudget(1), time.Now()
-			run := budget.RunTask
-			if test.isDeferrable {
-				run = budget.RunDeferrableTask
-			}
-			var tasks sync.WaitGroup
-			for range 3 {
-				tasks.Go(func() {
-					_ = run(t.Context(), nil, func(task *Task) error {
-						return task.RunTransfer(func() error { time.Sleep(test.transferTime); return nil })
-					})
-				})
-			}
-			if tasks.Wait(); time.Since(start) != test.expected {
-				t.Errorf("%+v: three transfers took %v", test, time.Since(start))
-			}
-		})
-	}
 }

@@ -93,7 +93,7 @@ func (in *input) moveWindow(f *File, offset int64) error {
 		in.transferBuffer = transferBuffers.Get().(*[transferSize]byte)
 	}
 	in.windowOffset = offset &^ (directAlignment - 1)
-	return in.task.RunTransfer(func() error {
+	return in.task.RunBlocking(func() error {
 		read, isWindowCached, windowSize := f.handle.readAt, false, int(min(transferSize, f.Size-in.windowOffset))
 		if in.windowEnd > 0 {
 			windowSize = min(windowSize, int(in.windowEnd-in.windowOffset))

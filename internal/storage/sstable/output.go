@@ -43,7 +43,7 @@ func (o *Output) Write(data []byte) (size int, err error) {
 		size += copiedSize
 		o.bufferedSize += copiedSize
 		if o.bufferedSize == transferSize {
-			err = o.task.RunTransfer(o.flushBuffer)
+			err = o.task.RunBlocking(o.flushBuffer)
 		}
 	}
 	return size, err

@@ -155,7 +155,7 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 		speedup = probedMergeSpeedup
 	}
 	getRate := func() float64 { return max(minTaskRate, speedup*float64(t.writeRates[table].Load())) }
-	err = t.directory.background.RunDeferrableTask(t.ctx, getRate, func(task *background.Task) error {
+	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
 		output, err = t.mergeFiles(table, span, listTables(inputs), task)
 		return err
 	})
