@@ -170,6 +170,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [Forty machines of 2 cores](experiments/performance/forty-machines.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
+- [The order leader at 600,000 checkouts/s](experiments/performance/order-leader-2.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
 - [Cost per checkout up to 168 million orders](experiments/performance/orders-168-million.md)
 - [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)
