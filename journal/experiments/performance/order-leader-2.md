@@ -28,8 +28,8 @@ At 600,000/s the peer loop is 65% busy, coordinators 57%, participants 50%, clie
 
 - **The order leader collects once per second, and each collection stops its loops for 6 to 10 ms.** The runtime's pauses are usually 1 ms each. The rest is mostly the restart,
   after which the loops stayed runnable for 3.5 ms. Under a real-time policy, on another machine at 350,000/s, marking took 4 ms instead of 20 and the loops lost 1.5 ms.
-- **The kernel queues threads behind each other while cores are idle.** At 450,000/s, 38% of the wake-ups went to a busy core, with 12 cores idle on average. 85 waits per second exceeded 4 ms.
-- The worst quarter-seconds have 4 to 14 times the leader's page faults. Its heap grows for the first 12 s, and reaches new pages just before a collection, so the two causes were not separated.
+- **The kernel queues threads behind each other while cores are idle.** At 450,000/s, 38% of the wake-ups went to a busy core, with 12 cores idle on average. About 90 waits per second exceeded 4 ms.
+- The worst quarter-seconds have several times the leader's page faults. Its heap grows for the first 12 s, and reaches new pages just before a collection, so the two causes were not separated.
 
 ## Changes
 
@@ -66,7 +66,7 @@ from files that it wrote around the page cache.
 
 ## The remaining distance
 
-The nodes cost 33 µs against a roofline of 9, and the order leader 14.6 against about 5. Its profile is flat: apart from wake-ups and prefetches, no function exceeds 2%.
+The nodes cost 33 µs against a roofline of 9, and the order leader 14.6 against about 5. Its profile is flat: apart from wake-ups and prefetches, no function takes much over 2%.
 
 | Remaining | Estimate |
 |---|---|
