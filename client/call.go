@@ -125,6 +125,8 @@ func (c *call) HandleStall(isSilent bool) error {
 	switch {
 	case !isSuspect, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
 		return nil
+	case !isDeposed && c.exchange.Method == http.MethodPatch:
+		return nil // Only this attempt's response can tell whether it applied: a second one may get 412 either way.
 	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
 		return nil
 	case isSilent:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -25,5 +26,33 @@ func TestRefusedStreamMayHaveExecuted(t *testing.T) {
 	c.recordFailure(httpclient.Response{}, httpclient.ErrRefused)
 	if !c.mayHaveExecuted {
 		t.Fatal("mayHaveExecuted is false after REFUSED_STREAM")
+	}
+}
+
+// A second attempt would get 412 after the first or any other patch has applied, and so make the outcome unknown.
+func TestPatchLeavesStalledNodeOnlyIfItIsDeposed(t *testing.T) {
+	for name, test := range map[string]struct {
+		health                         health
+		isSilent, isDeposed, isRetried bool
+	}{
+		"unready": {health: unready},
+		"silent":  {isSilent: true},
+		"deposed": {isDeposed: true, isRetried: true},
+	} {
+		for _, method := range []string{http.MethodPatch, http.MethodGet} {
+			stalled, other := new(node), new(node)
+			stalled.setHealth(test.health)
+			stalled.answeredAt.Store(int64(httpclient.Now() - time.Second))
+			var c call
+			c.initialize(t.Context(), &Client{config: Config{RetryTimeout: time.Hour}, endpoints: []*node{other}}, &request{isBulk: true})
+			c.exchange.Method, c.exchange.StartedAt, c.node, c.wasLeader = method, httpclient.Now()-time.Second, stalled, true
+			c.group.leader.Store(stalled)
+			if test.isDeposed {
+				c.group.leader.Store(other)
+			}
+			if err, isExpected := c.HandleStall(test.isSilent), test.isRetried || method == http.MethodGet; (err != nil) != isExpected {
+				t.Errorf("%s at a node that is %s: HandleStall returned %v, expected an error: %v", method, name, err, isExpected)
+			}
+		}
 	}
 }

@@ -29,6 +29,13 @@ dead leader would wait 5 s for a 503. Since every patch is conditional, the gate
 copy fails its condition if the first has applied, so 412 is reported only when every copy got it, and 503 otherwise.
 `writes_stopped` already had that rule. HAProxy still sends a patch once, because it cannot make that distinction.
 
+The Go client left a node early, as it does for a checkout, once the node was silent or another call to it had timed out. For a patch
+that discards the only response that can tell whether it applied, and the second attempt gets 412 if any patch has won meanwhile.
+With the cluster and the client on one core, 199, 205 and 214 of 250 concurrent patches ended as unknown, most after a point read's timeout had marked the
+node as unready. A patch now leaves early only a replaced leader, and none of the 250 was unknown in three runs
+(`TestPatchLeavesStalledNodeOnlyIfItIsDeposed`). The cost: at a paused follower, or a leader that only the client cannot reach,
+it waits for up to `BulkAttemptTimeout`. The first guesses, a gateway's resend and a leadership transfer, were wrong: no attempt got 503.
+
 ## The stock in the response
 
 A patch applies at once, but its response has the exact stock, which is unknown while a failed order group has a checkout in doubt.
