@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const healthyGroup, stalledGroup = 0, 1
@@ -199,6 +200,22 @@ func TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable(t *testin
 			t.Errorf("with reachesParticipants %t, the slow item has the code %v", reachesParticipants, code)
 		}
 	}
+}
+
+// The gateway gets no other answer from the group.
+func TestOneLongWaitShortensLaterBatchesAsExpected(t *testing.T) {
+	m := newTwoGroupModel()
+	m.servers[stalledGroup].SetReachesParticipants(true)
+	m.submit(emptyCheckout, healthyGroup, stalledGroup)
+	m.run(3 * time.Second)
+	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
+	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+	m.run(500 * time.Millisecond)
+	code := batch.Calls[1].Response.Code
+	if code != schema.Unavailable && code != schema.OK {
+		t.Fatalf("the slow item has the code %v", code)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "the slow item has timed out")
 }
 
 func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {

@@ -56,3 +56,13 @@ func TestProposalNeedsItsClusterVersion(t *testing.T) {
 		}
 	}
 }
+
+// The golden values have each command's number, kinds and version, but not whether a leader may still propose it.
+func TestRetiredCommandsAreListed(t *testing.T) {
+	expected := []string{"RestoredBackup", "AcceptedLoss", "DataLossAcknowledgement", "UnversionedCatalogWrite", "RollbackReport"}
+	for _, d := range registry {
+		if d.IsRetired != slices.Contains(expected, d.Name) {
+			t.Errorf("%s has IsRetired %t", d.Name, d.IsRetired)
+		}
+	}
+}

@@ -8,6 +8,6 @@
 
 **Fix.** An order group's responses say whether its leader reaches all participants. An answered write with that flag ends the outage, also for the items that already wait.
 
-**Cost.** A batch with an item that waits for a row in doubt now waits with it. A gateway that gets no other answer from the group still shortens the next timeouts.
+**Cost.** A batch with an item that waits for a row in doubt now waits with it. A gateway that gets no other answer from the group [still shortens the next timeouts](../../../docs/known-issues.md#batch-after-long-wait).
 
 **Test.** `TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable`.

@@ -6,27 +6,51 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-// The full disk never stores the decision, so after the reboot only the other logs show that the two were given up.
+// rebootDuringUnstoredReturn gives up two members, and reboots the group while they return. The last member's disk is full
+// and never stores the decision, so only the other logs show it. earlierCopy precedes the return.
+func rebootDuringUnstoredReturn(s *sim.Scenario) (earlierCopy sim.GroupCopy) {
+	s.ExecuteCheckouts("before", 1)
+	members := s.ListMembers(sim.OrderGroup)
+	namedMembers := members[2:4]
+	for _, n := range namedMembers {
+		n.StopProcess(true)
+	}
+	members[4].FillDisk(sim.Forever)
+	s.RunRecoverQuorum(3*time.Second, namedMembers...)
+	earlierCopy = s.CopyRunningGroup(sim.OrderGroup)
+	for _, n := range namedMembers {
+		n.StartProcess()
+	}
+	s.RunFor(time.Second)
+	s.RestartNodes(true, members...)
+	s.RunFor(10 * time.Second)
+	return earlierCopy
+}
+
+func TestFullDiskBlocksReturnOfNamedMembersAsExpected(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		rebootDuringUnstoredReturn(s)
+		delayed := s.Send(s.NewCheckout("delayed", 1))
+		s.RunFor(40 * time.Second) // Longer than every timeout of a recovery.
+		isWaiting := !s.HasLeader(sim.OrderGroup)
+		if isWaiting {
+			s.RequireWaitReason(sim.OrderGroup, recovery.UnstoredEpoch)
+		}
+		s.ClearFaultsAndWaitForRecovery()
+		s.AwaitOutcome(s.Send(delayed), schema.OK)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isWaiting, "four members with free space elected no leader")
+	})
+}
+
 func TestReturnAfterUnstoredDecisionIsNotForgotten(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.ExecuteCheckouts("before", 1)
+		earlierCopy := rebootDuringUnstoredReturn(s)
 		members := s.ListMembers(sim.OrderGroup)
-		oldMembers, namedMembers, fullMember := members[:2], members[2:4], members[4]
-		for _, n := range namedMembers {
-			n.StopProcess(true)
-		}
-		fullMember.FillDisk(sim.Forever)
-		s.RunRecoverQuorum(3*time.Second, namedMembers...)
-		earlierCopy := s.CopyRunningGroup(sim.OrderGroup)
-		for _, n := range namedMembers {
-			n.StartProcess()
-		}
-		s.RunFor(time.Second)
-		s.RestartNodes(true, members...)
-		s.RunFor(10 * time.Second)
+		oldMembers, fullMember := members[:2], members[4]
 		delayed := s.Send(s.NewCheckout("delayed", 1))
 		s.RunFor(5 * time.Second)
 		sim.RequireEqual("whether a checkout was answered before a third log had the return", delayed.Answer != nil, false)
