@@ -98,7 +98,7 @@ func (c *connection) HandleInput(data []byte) {
 		return
 	}
 	w := c.worker
-	shedCount := w.shedCount
+	shedCount, startedCount := w.shedCount, len(w.submissions)+len(w.delayedWrites)
 	_, isMultiplexed := c.session.(*http2.Session) // Pipelined requests wait for each other, however idle the Loop is.
 	c.isReadShed, c.hasShed = isMultiplexed && w.backlog.ShedRead(now, c.conn.GetEarliestArrival(), len(data), &c.lateSince), false
 	if c.session == nil {
@@ -113,6 +113,9 @@ func (c *connection) HandleInput(data []byte) {
 		c.session.Receive(now, data)
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())
+	}
+	if !c.lateSince.IsZero() {
+		w.backlog.ObserveLateStarts(now, len(w.submissions)+len(w.delayedWrites)-startedCount)
 	}
 	switch {
 	case w.shedCount == shedCount:

@@ -9,12 +9,19 @@ const (
 	MaxLateDuration = ClientTimeout / 2
 	// minBacklogBytes is about a hundred checkouts. Refusing fewer would not shorten anybody's wait.
 	minBacklogBytes = 16 << 10
+	// A burst of up to maxBurstCount requests is served however slowly the loop runs.
+	maxBurstCount = 4000
 )
 
 // InputBacklog sheds the writes that an event loop cannot keep up with. That queue is in its sockets, where no leader
 // sees it, and serving it in order would serve only requests whose clients have given up. A refusal is so much
 // cheaper that the loop soon reaches the recent ones.
-type InputBacklog struct{ overloadedUntil time.Time }
+type InputBacklog struct {
+	overloadedUntil time.Time
+	// lateCount requests have started from late reads, the last of them at lateAt.
+	lateCount int
+	lateAt    time.Time
+}
 
 // ShedRead is the verdict on a read of size bytes, which may have been in the socket since arrivedAt. lateSince belongs
 // to the connection.
@@ -26,7 +33,22 @@ func (b *InputBacklog) ShedRead(now, arrivedAt time.Time, size int, lateSince *t
 	case lateSince.IsZero():
 		*lateSince = now
 	}
-	return b.IsOverloaded(now) || now.Sub(*lateSince) >= MaxLateDuration // The backlog of a pause is gone sooner.
+	// The backlog of a pause is gone within MaxLateDuration.
+	return b.IsOverloaded(now) || now.Sub(*lateSince) >= MaxLateDuration && b.countLate(now) > maxBurstCount
+}
+
+// ObserveLateStarts follows a read that has left its connection's lateSince set, and has started count requests.
+func (b *InputBacklog) ObserveLateStarts(now time.Time, count int) {
+	if count > 0 {
+		b.lateCount, b.lateAt = b.countLate(now)+count, now
+	}
+}
+
+func (b *InputBacklog) countLate(now time.Time) int {
+	if now.Sub(b.lateAt) >= overloadMemory {
+		return 0
+	}
+	return b.lateCount
 }
 
 // ObserveShedWrites follows a shed read that had writes. A throttled upload is late too, and says nothing about the loop.

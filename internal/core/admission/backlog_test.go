@@ -31,6 +31,28 @@ func TestInputBacklogShedsLateReadsOnlyOnceTheyLast(t *testing.T) {
 			t.Errorf("ShedRead is %t for %s", isShed, step.name)
 		} else if isShed {
 			backlog.ObserveShedWrites(now)
+		} else if !lateSince.IsZero() {
+			backlog.ObserveLateStarts(now, maxBurstCount+1)
 		}
+	}
+}
+
+func TestInputBacklogServesBurstsHoweverLate(t *testing.T) {
+	const readCount = 8
+	var backlog InputBacklog
+	var lateSince time.Time
+	now := time.Unix(1000, 0)
+	for burst := range 2 {
+		now = now.Add(overloadMemory)
+		for read := range readCount + 1 {
+			now = now.Add(time.Second)
+			if backlog.ShedRead(now, now.Add(-time.Second), minBacklogBytes, &lateSince) {
+				t.Fatalf("read %d of burst %d is shed", read, burst)
+			}
+			backlog.ObserveLateStarts(now, maxBurstCount/readCount)
+		}
+	}
+	if !backlog.ShedRead(now, now.Add(-time.Second), minBacklogBytes, &lateSince) {
+		t.Errorf("a read after more than %d late requests is not shed", maxBurstCount)
 	}
 }

@@ -100,6 +100,9 @@ func (s *server) readRequests() {
 			}
 		}
 	}
+	if !s.lateSince.IsZero() {
+		s.backlog.ObserveLateStarts(now, len(submissions))
+	}
 	s.input = s.input[count:]
 	s.hasBacklog = len(s.input) > 0
 	if len(submissions) > 0 {

@@ -81,5 +81,6 @@ The load simulator still has the earlier thread balancer. It also let a machine 
 | No signal from timeouts at all | Starved simulated nodes committed 541/s of 15,000: their queue is in a mailbox |
 | Late answers of any group as that signal | A stall shed 7,800 requests, because reads of SKUs in doubt are late |
 | Any late read as the sockets' signal | A throttled upload is late too, and turned on the shoppers' limits (`TestThrottledUploadLimitsNoShopper`). That may explain the failed requests of `greedy/batches`, which was not run again. Only shed HTTP/2 writes count now. |
+| Lateness alone, whatever the number of requests | A starved host shed a single burst of 2,000. The first 4,000 late requests now start; with 8,000, the starved simulated nodes committed 53% at threefold load. The figures above predate this. |
 | One target latency of 100 ms | Nodes that need 200 ms at any load committed 31% of their capacity. A small limit now tolerates 300 ms. |
 | A detector of growing queues at the gateway | Not built. Calls that wait for one unavailable participant would shed all others. |
