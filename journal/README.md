@@ -178,6 +178,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 - [Three runs of five workloads](experiments/performance/three-runs-of-five-workloads.md)
+- [Ten nodes on two cores](experiments/performance/two-cores.md)
 
 ### experiments/replication
 

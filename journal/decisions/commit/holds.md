@@ -59,7 +59,32 @@ Each run below had 15,000 checkouts/s beside it, on 16 cores of a host with a lo
 
 The first step gained little by itself. Pages of 128 were too long for an inline read, so each was begun twice, but the rest of the profile is flat and mostly cache misses.
 Larger windows make larger batches, which cost less. The checkouts' p99 did not improve, and this host, where it reached 60 ms without expiries, cannot show whether it got worse.
-The read of the customer's row is 45% of a follower's work, and is the next thing to remove.
+
+On a quiet 32-core machine the burst's worst second had a p99 of 74 to 86 ms in three runs, and 68 in one of 1a40ab47, against 15 before it. The cause is not the work but the threads:
+a window that waits for the round trip kept the leader's shared thread 65 to 85% busy, just below the load at which its loops spread. Once they had, p99 was under 32 ms at three times the rate.
+
+| Variant, on a shared machine | p99 per 100 ms of the burst |
+|---|---|
+| A window that starts at 32 and grows linearly; quadratically | 50 to 75 ms for up to 0.8 s. A smaller window only prolongs that phase. |
+| **Even starts, at a rate that grows with the square of the delay** | 39 to 62 ms for 0.2 s in two runs and 96 in one, and 17 to 40 otherwise |
+
+The pacing made 122 of 8,000 expiries late over simulated links of 30 ms, so the window now grows by 384 per 100 ms. The final version has no run on a quiet machine:
+with 1% steal time none was late and the worst second had 86 ms, as did others without expiries; with 21 and 37%, over half were late. **A p99 of 50 ms in that second is not shown.**
+
+### The customer's row
+
+Reading it was a third of an order follower's work. Each replica now sums the rows' entries in 2^20 counters by the customer's hash. A hold with a counter of 0, and an end with 1, need no read,
+and neither does the leader's check of the limit. A background scan fills the counters at the first hold after a start.
+
+| Step | Adding both records, on five replicas |
+|---|--:|
+| Before | 23.4 µs |
+| Counters | 13.7 |
+| Their misses prefetched for a batch, including that | 13.1 |
+
+Deltas that merges combine would need no read at all, but a repair relies on newer rows hiding older ones. Logging the row with the record needs a read before each proposal.
+A hold and its checkout now run at 0.48 and 0.47 of the plain rate per core (two pairs; 15 to 17% and 1 to 4% steal time). Decoding each record three times is about 3% of the rest.
+With over a million active holds and the leader killed, two runs had no error. One was audited and clean, and waited 3.3 s at 14% steal time; the other waited 0.4 s.
 
 ## Measurements
 

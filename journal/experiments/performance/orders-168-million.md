@@ -21,3 +21,26 @@ ran at 350,000/s in twelve runs of 39 s, each after a ramp of 2 s, without an au
 **The CPU time is flat** within its noise of 5%, and the bytes grow by 16%. An order takes 446 bytes of disk on all replicas.
 
 **The tail is not.** Nine of the twelve runs had a stall of 0.2 to 4 s, most of them without steal time.
+
+## The stalls are the disk's
+
+Six further runs of 78 s at 480,000/s sampled `/proc/diskstats` every 500 ms. All had a stall, the first after 35 to 55 s.
+
+| | Written, MB/s | Flush, ms | Requests in flight | Idle cores |
+|---|--:|--:|--:|--:|
+| Means of the runs | 550 to 570 | 0.2 | 9 to 12 | 31 to 36% |
+| The worst half seconds of stalls | 320 to 500 | 2 to 10 | 26 to 46 | 40 to 65% |
+
+Steal time was 0 to 2% in these, and reads and discards did not rise before them. So the virtual disk has a slow state, which delivers less than the load writes.
+Why it enters that state is unknown: a test of the disk alone, with new and with overwritten blocks, is the next step.
+At about 400 MB/s and 1,170 bytes, **this disk bounds a long run at about 350,000/s**, and not at the 750,000/s that a short `dd` suggests.
+
+Three of the runs, alternating, let a node's merges make one transfer at a time and back off after a slow one (85d56b73, removed in 693b2aa7).
+
+| | p99, ms | Half seconds with a p99 above 150 ms, of 164 |
+|---|---|---|
+| Without | 4,162; 2,064; 3,867 | 23; 20; 37 |
+| With | 348; 3,539; 2,916 | 12; 44; 38 |
+
+That is no gain. The log and the checkpoints alone write about 450 MB/s at this rate. Higher merge ratios would save an estimated tenth of the bytes;
+600,000/s needs them halved, which only storing a record once instead of in the log and a file comes near.
