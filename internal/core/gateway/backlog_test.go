@@ -57,3 +57,27 @@ func TestGatewayWithoutLeaderBoundsItsPendingCalls(t *testing.T) {
 		t.Errorf("%d calls are pending and %d were refused undecoded, expected at most %d pending", count, m.earlyShedCount, maxPendingCount)
 	}
 }
+
+// 429 promises that the request stored nothing.
+func TestShedCopyOfWriteThatPreviousLeaderMayHaveCommittedIsUnavailable(t *testing.T) {
+	for _, code := range []schema.Code{schema.Overloaded, schema.Throttled} {
+		for hasNewLeader, expectedCode := range map[bool]schema.Code{false: schema.Overloaded, true: schema.Unavailable} {
+			m := newQueueModel()
+			m.run(time.Second, 1, 10)
+			m.run(time.Second, 0, 10)
+			submission := m.submitCheckouts(1)
+			m.run(time.Millisecond, 0, 0)
+			if hasNewLeader {
+				m.started = nil
+				clear(m.isStarted)
+				m.gateway.sendToNewLeader(0)
+				m.run(time.Millisecond, 0, 0)
+			}
+			m.responder.RespondCode(m.started[0].caller, code)
+			m.run(time.Millisecond, 0, 0)
+			if actual := submission.Calls[0].Response.Code; actual != expectedCode {
+				t.Errorf("with hasNewLeader %t, the leader's %v gave %v", hasNewLeader, code, actual)
+			}
+		}
+	}
+}

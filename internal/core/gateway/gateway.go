@@ -312,19 +312,28 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration
 	}
-	switch {
-	case response.Code != schema.Overloaded && response.Code != schema.Throttled:
-		g.getFlow(p).observeAnswer(g.now, p, header.HasOverdue)
-		g.completeCall(p, response)
-	case p.copyCount > 0: // Another copy may be in progress.
-	case response.Code == schema.Overloaded:
-		credit := g.getCreditToLimit(p)
-		g.completeCall(p, response)
+	if response.Code == schema.Overloaded || response.Code == schema.Throttled {
+		g.receiveShedCopy(p, response.Code)
+		return
+	}
+	g.getFlow(p).observeAnswer(g.now, p, header.HasOverdue)
+	g.completeCall(p, response)
+}
+
+func (g *Gateway) receiveShedCopy(p *pendingCall, code schema.Code) {
+	p.unrefusedCount--
+	if p.copyCount > 0 { // Another copy may be in progress.
+		return
+	}
+	credit, result := g.getCreditToLimit(p), schema.Overloaded
+	if p.unrefusedCount > 0 && p.priority != admission.Read { // An earlier leader may have executed a copy.
+		result = schema.Unavailable
+	} else if p.submission.origin != nil {
+		result = code
+	}
+	g.completeCall(p, schema.Response{Code: result})
+	if code == schema.Overloaded {
 		g.limitCredit(credit, true)
-	case p.submission.origin != nil:
-		g.completeCall(p, response)
-	default:
-		g.completeCall(p, schema.Response{Code: schema.Overloaded})
 	}
 }
 
