@@ -12,6 +12,8 @@ import (
 const (
 	standardRate = 15_000
 	normalP99    = 50 * time.Millisecond
+
+	minOverloadGoodputShare = 0.85
 )
 
 func expectSummary(t *testing.T, phaseName string, s Summary, isExpected bool) {
@@ -25,22 +27,30 @@ func expectSummary(t *testing.T, phaseName string, s Summary, isExpected bool) {
 
 func TestOverloadKeepsGoodputAndEndsWithItsLoad(t *testing.T) {
 	t.Parallel()
+	if share := measureOverloadGoodput(t, NewLoopbackCosts()); share < minOverloadGoodputShare {
+		t.Errorf("the overload committed %.2f of the sustained rate, expected at least %.2f", share, minOverloadGoodputShare)
+	}
+}
+
+// measureOverloadGoodput returns the commits of a threefold overload as a share of the sustained rate, and checks the recovery.
+func measureOverloadGoodput(t *testing.T, costs Costs) (share float64) {
 	// The nodes hold heldRate, and just miss sustainedRate, which makes the overload a little harder than required.
 	const heldRate, sustainedRate, maxAttemptCount = 35_000, 40_000, 6
 	// A real node runs one thread when ten share two cores.
-	c := Start(Options{Seed: *seed, SharedCoreCount: 2, CoreCount: 1})
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2, CoreCount: 1, Costs: costs})
 	c.SetLoad(Load{Rate: heldRate})
 	c.Run(AttemptTimeout)
 	before := c.Run(time.Second).Summarize()
 	expectSummary(t, "the held rate", before, before.P99 <= normalP99)
 	c.SetLoad(Load{Rate: 3 * sustainedRate, MaxAttemptCount: maxAttemptCount})
 	during := c.Run(10 * time.Second).Summarize()
-	expectSummary(t, "the overload", during, during.CommitRate >= 0.85*sustainedRate && during.ShedCount > 0 && len(during.LeaderChanges) == 0)
+	expectSummary(t, "the overload", during, during.ShedCount > 0 && len(during.LeaderChanges) == 0)
 	c.SetLoad(Load{Rate: sustainedRate / 2, MaxAttemptCount: maxAttemptCount})
 	retries := c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second).Summarize()
 	expectSummary(t, "the remaining retries", retries, len(retries.LeaderChanges) == 0)
 	after := c.Run(time.Second).Summarize()
 	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
+	return during.CommitRate / sustainedRate
 }
 
 func TestOverloadKeepsGoodputInEachSecond(t *testing.T) {

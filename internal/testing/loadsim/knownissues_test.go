@@ -98,3 +98,12 @@ func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
 		})
 	}
 }
+
+// The default cost is that of literal headers. BenchmarkHTTP2ShedCheckouts takes at least 500 ns for Huffman-coded ones.
+func TestCostlyRefusalsLoseGoodputAsExpected(t *testing.T) {
+	t.Parallel()
+	costs := NewLoopbackCosts()
+	costs.UnroutedRefusal = 500
+	share := measureOverloadGoodput(t, costs)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, share < minOverloadGoodputShare, "the overload committed %.2f of the sustained rate", share)
+}

@@ -12,19 +12,22 @@ import (
 // the failover arrive as one burst every 500 ms, which must not keep a leader overloaded.
 func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 	const rate, recoveryTime, maxRecoveredP99 = 85_000, 3 * time.Second, 100 * time.Millisecond
+	onePerSet := config.GroupCounts{OrderGroups: 5, PaymentGroups: 1} // Their leaders have less slack than the default's.
 	for name, test := range map[string]struct {
 		load    Load
 		maxWait time.Duration
+		groups  config.GroupCounts
 	}{
-		"Go client": {Load{IsBench: true, HasRetryBudget: true}, time.Second},
+		"Go client":      {Load{IsBench: true, HasRetryBudget: true}, time.Second, onePerSet},
+		"default groups": {Load{IsBench: true, HasRetryBudget: true}, time.Second, config.GroupCounts{}},
 		// Two attempts can time out in the zone. The third must succeed.
-		"no retry budget": {Load{IsBench: true}, 3 * AttemptTimeout},
+		"no retry budget": {Load{IsBench: true}, 3 * AttemptTimeout, onePerSet},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			costs := NewMeasuredVMCosts()
 			costs.SpeedRatio = 0
-			c := Start(Options{Seed: *seed, OrderNodeCount: 30, CoreCount: 1, GeneratorCount: 2, Costs: costs, HasPipelinedRounds: true})
+			c := Start(Options{Seed: *seed, OrderNodeCount: 30, CoreCount: 1, GeneratorCount: 2, Costs: costs, HasPipelinedRounds: true, GroupCounts: test.groups})
 			c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...) // This lowers the rate that is simulated.
 			for _, test.load.Rate = range []float64{rate / 2, rate} {
 				c.SetLoad(test.load)
