@@ -38,7 +38,7 @@ That replaces "after 32 refusals in a row", which examined four requests for eac
 | Huffman-coded and indexed, as from net/http, which still need decoding | 494; 679 | 648; 761 |
 
 The load simulator charged 500 ns including the socket, and now 300. At 500 ns, an intermediate version committed 26,300/s in its threefold test, which requires 34,000.
-The final version commits 29,800/s at that cost, at which the test was required to pass before. The lower cost holds only for literal headers, so this is a [known issue](../../../docs/known-issues.md#costly-refusals).
+The final version commits 29,800/s at that cost, against 36,200 before the control loop. The lower cost holds only for literal headers, so this is a [known issue](../../../docs/known-issues.md#costly-refusals).
 
 ## More than a loop can refuse
 
