@@ -43,6 +43,8 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		return false
 	}
 	e.setHeldBytes(len(e.text) + len(e.keyHeader) + len(head.Query))
+	// The backlog belongs to the Loop, and shedIfOverloaded also runs in a request's goroutine.
+	e.FollowsBacklog = e.worker.backlog.IsOverloaded(e.startedAt)
 	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unstartedWork)
 }
 
@@ -89,7 +91,6 @@ const largeRequestBytes = 1 << 20
 
 // shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after the preceding ones.
 func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed bool) {
-	e.FollowsBacklog = e.worker.backlog.IsOverloaded(e.startedAt)
 	switch backend := e.server.backend; {
 	case e.route.class == write:
 		if isShed = e.connection.isReadShed || e.worker.isSheddingWrites(e.slot); isShed {
