@@ -67,12 +67,29 @@ func (c *checker) addPointRead(call *Call) {
 func (c *checker) addRowRead(r *ClientRequest, name []byte, row linearizability.Row, callTime, returnTime int64) {
 	c.getObject(c.Layout.Groups[r.Group].Kind, name).AddOperation(callTime, returnTime, func(s *linearizability.State) bool { return s.Row == row }, r, row)
 	if string(name) == markerSKU && row.Exists {
+		soldBits := c.findSoldMarkerBits(row.Quantity, returnTime)
 		for _, o := range c.outcomes {
-			if o.Code == schema.OK && o.order == nil && !o.write.HasHoldID && o.sumQuantity(name)&^row.Quantity != 0 {
+			if o.Code == schema.OK && o.order == nil && !o.write.HasHoldID && o.sumQuantity(name)&soldBits != 0 {
 				o.observeAt(returnTime)
 			}
 		}
 	}
+}
+
+// findSoldMarkerBits returns the bits that a read of stock proves to be sold. Each earlier refund of a part of a marker line can
+// have moved the stock by one unit, whose carry changes the bits of other checkouts.
+func (c *checker) findSoldMarkerBits(stock, returnTime int64) int64 {
+	soldBits, offset := ^stock, int64(0)
+	for _, o := range c.outcomes {
+		if o.Code != schema.OK || o.order == nil || o.callTime > returnTime {
+			continue
+		}
+		if quantity := o.sumQuantity([]byte(markerSKU)); 0 < quantity && quantity < o.order.sumQuantity([]byte(markerSKU)) {
+			offset++
+			soldBits &^= (stock - offset) | (stock + offset)
+		}
+	}
+	return soldBits
 }
 
 // observeItem checks that an item belongs to a committed order, and records that a client has seen it.
