@@ -38,7 +38,7 @@ type commandLine struct {
 	RotateToken     rotateTokenCommand     `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
 	RecoverQuorum   recoverQuorumCommand   `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`
 
-	Resize       resizeCommand       `cmd:"" hidden:"" group:"Back up and resize" help:"Grow onto spares, or shrink, while the cluster serves."`
+	Resize       resizeCommand       `cmd:"" group:"Back up and resize" help:"Grow onto spares, or shrink, while the cluster serves."`
 	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`
 	ListBackups  listBackupsCommand  `cmd:"" group:"Back up and resize" help:"List the points in a backup's directory."`

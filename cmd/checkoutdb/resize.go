@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -35,9 +34,6 @@ func (*resizeCommand) Help() string {
 }
 
 func (c *resizeCommand) Run(ctx context.Context) error {
-	if !control.IsResizeEnabled {
-		return control.ErrResizeDisabled
-	}
 	client, err := operator.NewClient(c.Config)
 	if err != nil {
 		return err

@@ -75,9 +75,6 @@ func selectTopologyChange(request *control.TopologyChange) (metadata.Change, err
 		changes = append(changes, metadata.RemoveMachines(request.RemovedMachines))
 	}
 	if len(request.Groups) > 0 {
-		if !control.IsResizeEnabled {
-			return nil, control.ErrResizeDisabled
-		}
 		changes = append(changes, metadata.StartResize(request.Groups))
 	}
 	if request.FinalizeUpgrade {

@@ -1,10 +1,6 @@
 package control
 
-import (
-	"errors"
-
-	"heathmoor.example/checkoutdb/internal/model/layout"
-)
+import "heathmoor.example/checkoutdb/internal/model/layout"
 
 // TopologyChange is the body of POST /v1/topology/changes. It has at most one change; with none, the request only reads.
 type TopologyChange struct {
@@ -28,6 +24,3 @@ const RetiredExitCode = 3
 
 // MinResizeFreeBytes is the free disk space below which a node cancels a resize that copies rows to it.
 const MinResizeFreeBytes = 256 << 20
-
-// ErrResizeDisabled is the result of a resize unless IsResizeEnabled.
-var ErrResizeDisabled = errors.New("this release cannot resize a cluster; restore a backup into a new cluster of the required size")

@@ -1,6 +1,0 @@
-//go:build resize
-
-package control
-
-// IsResizeEnabled is true only with the build tag resize; see docs/known-issues.md.
-const IsResizeEnabled = true
