@@ -97,9 +97,14 @@ func TestResizeSurvivesPowerFailureAndFreesItsNodes(t *testing.T) {
 
 		requireCommandOutput(c, "serves from 5 order and 5 payment nodes", listResizeArguments(5, 5)...)
 		c.checkHistory()
+		freed := []string{"spare-order-1", "spare-order-2", "spare-order-3", "spare-order-4", "spare-order-5"}
+		c.RequireNoError(c.Kill(freed...))
+		c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, freed[1:]...))
+		requireCommandOutput(c, "The groups order-", "recover-quorum", "--lost", freed[0], "--accept-data-loss")
+		c.RequireNoError(c.Restart(replacedMachine, freed[0]))
 		c.RequireCommand("settings", "retired_group_retention=1s")
 		clustertest.WaitUntil(t, "a freed node has no store", func() error {
-			return os.Remove(filepath.Join(c.GetDataDirectory("spare-order-1"), "state"))
+			return os.Remove(filepath.Join(c.GetDataDirectory(freed[1]), "state"))
 		})
 		requireCommandOutput(c, "10/10 spares up", "status", "--wait", "2m")
 		c.RequireCommand("settings", "dead_node_timeout=10s")
