@@ -11,7 +11,7 @@ kind by new ones with the same slots. Splits, merges and moves are therefore one
 group ever deletes a range. The price is that a split copies both halves, and needs the disk space for that.
 
 A group's state only advances (planned, importing, active, retired, deleted), so `Topology.Merge` takes the maximum, and an old
-metadata group cannot revert a cutover. A plan starts only once a quorum of every set has it, so no ID is ever reused.
+metadata group cannot revert a cutover. A plan starts only once a quorum of every serving set has it, so no ID is ever reused.
 
 Nodes restart to gain or lose groups, one of each set at a time. Adding actors, stores and log streams to a running process would
 have touched every loop of `node`, for an event that a spare's binding already handles by a restart.
@@ -49,6 +49,57 @@ A retired order group keeps serving its feed. At its end, a cursor continues in 
 - A target inherits its sources' positions of their peers, and their time.
 - A group whose layout has a cutover that its own log lacks is `Lost`, and reports `rolled_back`.
 
+## Cancellation
+
+A target without a quorum kept a resize running for good. It also blocked the metadata group, which waited for a quorum of every set,
+and so did freed nodes that were switched off. That wait now covers only the sets with an active group.
+
+| Option | Result |
+|---|---|
+| The metadata group deletes the targets | Unsafe: the driver may have committed, and `Merge` would then prefer the deletion. |
+| It marks them as cancelling, and the driver confirms | Safe, but needs a state, a field in the reports, and a running metadata group. |
+| The driver commits a layout without the targets (chosen) | It is an ordinary cutover with another layout: frozen, witnessed, published. One log has either outcome. |
+
+The cancelled steps keep their numbers. If the next resize reused them, a source's new leader with an old layout could ask the old
+driver about the new freeze, get an abort, and resume while its successors serve.
+
+The driver also detects the stall. A target queries only while it applies pages, so its silence covers every cause, with no health report.
+A full disk needs an earlier signal, because it would stop the serving groups beside the target, and with them the cancellation.
+
+## Backups and salvage
+
+A point includes an earlier one if each group proves that point's log position, which a new group's log lacks. Asking the retired group
+works for an hour only. Comparing contents cannot order patches. So a target inherits the history chains of its sources and their
+ancestors, a few hundred bytes in practice, and proves positions in them. Salvage uses the same chains to order a retired group's copy before its successors'.
+
+A dump omits a target that was not activated: its rows can include a deposit whose transfer it has yet to copy, which salvage would apply again.
+A backup that meets a cutover starts again. Delaying the cutover instead would let a schedule of backups block a resize.
+
+## Requests without a key
+
+The gateway divides a lookup or a creation among the successors. Dividing in the handlers would have missed relayed and inline calls.
+A creation's count is exact only if no other copy has run, so the gateway first waits for the retired group's refusal,
+and an order group waits for its decided creations before a resize ends its term.
+
+That was not enough: the restarts transfer leaderships, and each answered the patches and creations in flight with 503.
+A transfer now waits up to 200 ms for them (`replication/handover.go`). It starts at once if there are none, or if the leader is impaired.
+
+Through HAProxy, a list got 503 in two of five resizes. Resending it after a closed connection did not help. The cause was that all
+spares restart at once, and three in a row used up the retries. As backup servers they failed none in five.
+
+## Pacing
+
+The first copy had pages of 256 KiB or 20,000 visited items. With 30 million orders at 15,000 checkouts/s, 10 to 40 nodes took 140 s and the
+return 117 s, but 78 of the 243 seconds without a cutover had a p99 over 50 ms, up to 201 ms. The code showed three causes:
+
+- A page joined the target's round, which its node's serving groups share. It is now proposed outside rounds.
+- Each target scanned every source of its step, also one without its slots. A merge of six groups into four did 24 scans instead of 9.
+- A page of events has few rows, so the store read it on the leader's thread. A page now visits at most 4,096 items, and a replica set 12,288.
+
+A fixed rate would never catch up with a busy source, so a page also grows with the source's transactions.
+With all three, and 4.5 million orders, 4 of 66 such seconds were over 50 ms, up to 69 ms; two of them were during the restarts.
+The changes were not measured separately, and other work on rounds had lowered the p99 before the resize from 18 to 14 ms.
+
 ## Evidence
 
 `sim/resize` runs one to three resizes to random placements per seed, with faults aimed at the changes of phase. At each activation,
@@ -61,12 +112,20 @@ All seven planted bugs are caught: six of them within 100 random seeds, and one 
 - Lost entries filled a follower's catch-up window, and the append that would have revealed the loss waited for that window.
   Only an idle group showed it, such as a retired one.
 
+A run of about 8,700 seeds found two more, which 40 seeds had never shown:
+
+- A target's leader whose store blocked just before its activation stayed a standby, whose stalls the failure detector ignores. The Host now ends that itself.
+- A cutover starts no epoch, so a metadata leader that had missed the last one refused the next resize as concurrent.
+
+Seeds 0 to 9,999 then ran on one commit, with cancellations in 30% of the resizes. One failed, with a list that seemed to lack a charge.
+The checker was wrong: it reads a marker SKU's stock as one bit per checkout, and the restock of a single unit had carried through those bits.
+That seed passes with the corrected checker, and the command was enabled.
+
+Real processes found what the simulator lacks: `recover-quorum` indexed a report by group ID and ignored sets without an active group,
+spares reported no disk space, and peers refused a freed node as a replacement.
+
 On one loaded machine with 16 cores, data of the third release with 2 million orders and 1 million accounts went from 10 to 20 nodes in 22 s,
 and back in 27 s, at 15,000 checkouts/s. The restarts took about 10 s of each. No request failed, the longest took 375 ms, and the audit was clean.
 
 The first such run had a median of 39 ms after the resize, which no simulator showed. A node created its loops in the order of
 group IDs, so a new order group's batch missed the round of the inventory group beside it, and each round lasted until its timeout.
-
-## What remains
-
-The command needs the build tag `resize`; see [resize-disabled](../../../docs/known-issues.md#resize-disabled).
