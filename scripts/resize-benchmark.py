@@ -41,7 +41,7 @@ def start_cluster(binary, directory, *flags):
     """Yields the configuration directory."""
     dev = subprocess.Popen([binary, "dev", "--dir", directory, "--zone-rtt", "2ms", *map(str, flags)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
-        while not (directory / "config" / "admin.token").exists() or not (directory / "logs").exists():
+        while not (directory / "config" / "cluster.toml").exists() and dev.poll() is None:
             time.sleep(0.2)
         if "--no-bootstrap" not in flags:
             run_command(binary, "status", "--config", directory / "config", "--wait", "5m")
@@ -160,7 +160,7 @@ def measure_resizes(options, config, data_flags):
     with tempfile.TemporaryFile() as output:
         bench = subprocess.Popen([options.binary, "bench", "--config", config, *data_flags, "--skip-load", "--json", "--rate", str(options.rate), "--ramp-up",
                                   "--warmup", f"{WARMUP_SECONDS}s", "--duration", f"{options.duration}s",
-                                  "--start-at", datetime.fromtimestamp(start_time, timezone.utc).isoformat()], stdout=output, stderr=subprocess.DEVNULL)
+                                  "--start-at", datetime.fromtimestamp(start_time, timezone.utc).isoformat()], stdout=output)
         threads, phases = [probe.repeat_call(probe.send_bulk_requests), probe.repeat_call(probe.follow_topology)], []
         try:
             time.sleep(3 + WARMUP_SECONDS)
@@ -190,7 +190,7 @@ def measure_resizes(options, config, data_flags):
         report_phase(name, result["timeline"], start, end, offsets)
     latency, is_covered = result["latency"], phases[-1][2] < WARMUP_SECONDS + options.duration
     print(f"whole run: {result['errors']} errors, p50/p99/max {latency['p50_ms']:.0f}/{latency['p99_ms']:.0f}/{latency['max_ms']:.0f} ms, bench exit status {bench.returncode}, "
-          f"{result['audit']['orders']} orders audited, steal {100 * steal_ticks / total_ticks:.1f}%" + ("" if is_covered else "; --duration was too short"))
+          f"{(result['audit'] or {}).get('orders', 0)} orders audited, steal {100 * steal_ticks / total_ticks:.1f}%" + ("" if is_covered else "; --duration was too short"))
     print("seconds over 50 ms:", [(round(i["start_s"]), round(i["latency"]["p99_ms"])) for i in result["timeline"] if i["latency"]["p99_ms"] > 50][:40])
     print("phases:", [(round(start), round(end)) for _, start, end in phases], "cutovers:", [round(offset, 1) for offset in offsets])
     print(f"probes: {probe.request_count} requests, {len(probe.events)} events, {len(probe.failures)} failures {probe.failures[:5]}")
