@@ -10,15 +10,18 @@ import time
 import tomllib
 import urllib.error
 import urllib.request
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
+Event = tuple[str, str]
 WARMUP_SECONDS, IDLE_SECONDS = 4, 10
 PARTITION = "/v1/events?partition=0/256&limit=10000"
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--earlier-binary", help="an earlier release, which writes the stored orders")
@@ -29,7 +32,7 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def run_command(*arguments):
+def run_command(*arguments: object) -> str:
     result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True)
     if result.returncode:
         raise RuntimeError(f"{arguments[1]} exited with {result.returncode}: {result.stderr[-600:]} {result.stdout[-300:]}")
@@ -37,7 +40,7 @@ def run_command(*arguments):
 
 
 @contextmanager
-def start_cluster(binary, directory, *flags):
+def start_cluster(binary: str, directory: Path, *flags: object) -> Iterator[Path]:
     """Yields the configuration directory."""
     dev = subprocess.Popen([binary, "dev", "--dir", directory, "--zone-rtt", "2ms", *map(str, flags)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
@@ -51,7 +54,7 @@ def start_cluster(binary, directory, *flags):
         dev.wait()
 
 
-def add_spares(options, config):
+def add_spares(options: argparse.Namespace, config: Path) -> None:
     """Registers the spares and a gateway, which dev starts with its next run."""
     nodes = [("order", i) for i in range(options.order_nodes - 5)] + [("payment", i) for i in range(options.payment_nodes - 5)] + [("gateway", 0)]
     path = config.parent / "spares.toml"
@@ -65,17 +68,20 @@ def add_spares(options, config):
 class Probe:
     """Sends each request once, to the gateway, and records every unexpected answer."""
 
-    def __init__(self, config):
+    def __init__(self, config: Path) -> None:
         self.url = "http://" + tomllib.loads((config / "cluster.toml").read_text())["nodes"][-1]["api_address"]
         self.token = (config / "admin.token").read_text().split()[0]
-        self.failures, self.request_count, self.is_stopped, self.cutover_times = [], 0, False, []
-        self.events, self.cursor, self.earlier_writes = [], "", []
+        self.request_count, self.is_stopped, self.cursor = 0, False, ""
+        self.failures: list[str] = []
+        self.cutover_times: list[float] = []
+        self.events: list[Event] = []
+        self.earlier_writes: list[tuple[str, dict[str, Any], Any, Any]] = []
 
-    def send_request(self, path, body=None, key=None, expected_status=200):
+    def send_request(self, path: str, body: object = None, key: str = "", expected_status: int = 200) -> Any:
         headers = {"Authorization": "Bearer " + self.token, "Content-Type": "application/json", **({"Idempotency-Key": key} if key else {})}
         self.request_count += 1
         try:
-            response = urllib.request.urlopen(urllib.request.Request(self.url + path, body and json.dumps(body).encode(), headers))
+            response = urllib.request.urlopen(urllib.request.Request(self.url + path, json.dumps(body).encode() if body else None, headers))
         except urllib.error.HTTPError as error:
             response = error
         if response.status != expected_status:
@@ -83,11 +89,11 @@ class Probe:
             return None
         return json.load(response)
 
-    def require_equal(self, subject, actual, expected):
+    def require_equal(self, subject: str, actual: object, expected: object) -> None:
         if actual != expected:
             self.failures.append(f"{subject} differs")
 
-    def read_feed(self, events, cursor):
+    def read_feed(self, events: list[Event], cursor: str) -> str:
         while (page := self.send_request(PARTITION + (cursor and "&cursor=" + cursor))) is not None:
             events += [(event["order"]["customer_id"], event["event_id"]) for event in page["data"]]
             cursor = page["next_cursor"]
@@ -95,19 +101,19 @@ class Probe:
                 break
         return cursor
 
-    def send_bulk_requests(self):
+    def send_bulk_requests(self) -> None:
         names = [f"bulk-{self.request_count}-{i}" for i in range(100)]
         if created := self.send_request("/v1/accounts", {"accounts": [{"customer_id": name, "balance": 1} for name in names]}):
             self.require_equal("the count of created accounts", created["created"], len(names))
         self.send_request("/v1/orders?limit=10")
         self.cursor = self.read_feed(self.events, self.cursor)
 
-    def follow_topology(self):
+    def follow_topology(self) -> None:
         step = max(group.get("step", 0) for group in self.send_request("/v1/topology")["groups"] if group["state"] == "active")
         self.cutover_times += [time.time()] * (step - len(self.cutover_times))
 
-    def repeat_call(self, call):
-        def run_loop():
+    def repeat_call(self, call: Callable[[], None]) -> threading.Thread:
+        def run_loop() -> None:
             while not self.is_stopped:
                 call()
                 time.sleep(0.1)
@@ -115,7 +121,7 @@ class Probe:
         thread.start()
         return thread
 
-    def store_writes(self, prefix):
+    def store_writes(self, prefix: str) -> None:
         """Gives each of 32 customers a card order that reaches a purchase limit, and a hold."""
         self.send_request("/v1/skus", {"skus": [{"sku": prefix, "price": 1, "stock": 99, "purchase_limit": 1}, {"sku": prefix + "-held", "price": 1, "stock": 99}]})
         for i in range(32):
@@ -124,7 +130,7 @@ class Probe:
             order = self.send_request(path + "/checkouts", cart, "order", 201)
             self.earlier_writes.append((path, cart, order, self.send_request(path + "/holds", {"lines": lines, "ttl_seconds": 86400}, "hold", 201)))
 
-    def check_writes(self, key):
+    def check_writes(self, key: str) -> None:
         for path, cart, order, hold in self.earlier_writes:
             self.require_equal("a replay", self.send_request(path + "/checkouts", cart, "order", 201), order)
             self.require_equal("a hold", self.send_request("/v1/holds/" + hold["hold_id"]), hold)
@@ -132,14 +138,15 @@ class Probe:
             self.send_request(path + "/checkouts", {**cart, "lines": hold["lines"]}, key + "-authorization", 402)
             self.send_request(path + "/checkouts", {**cart, "payment": {"authorization": key, "amount": 1}}, key + "-limit", 409)
 
-    def check_feed(self):
+    def check_feed(self) -> None:
         self.read_feed(self.events, self.cursor)
-        self.read_feed(fresh_events := [], "")
+        fresh_events: list[Event] = []
+        self.read_feed(fresh_events, "")
         self.require_equal("the resumed feed", *(sorted(events, key=lambda event: event[0]) for events in (self.events, fresh_events)))
         self.require_equal("the count of distinct events", len(set(self.events)), len(self.events))
 
 
-def report_phase(name, timeline, start, end, cutover_offsets):
+def report_phase(name: str, timeline: list[dict[str, Any]], start: float, end: float, cutover_offsets: list[float]) -> None:
     intervals = [interval for interval in timeline if start - 1 < interval["start_s"] < end]
     others = [i["latency"]["p99_ms"] for i in intervals if not any(offset - 1.5 < i["start_s"] < offset + 0.2 for offset in cutover_offsets)]
     print(f"{name}: {end - start:.0f} s, {sum(start <= offset <= end for offset in cutover_offsets)} cutovers, "
@@ -147,12 +154,12 @@ def report_phase(name, timeline, start, end, cutover_offsets):
           f"worst {max(others):.0f} ms, {sum(p99 > 50 for p99 in others)} of {len(others)} over 50 ms")
 
 
-def read_host_ticks():
+def read_host_ticks() -> tuple[int, int]:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     return ticks[7], sum(ticks)
 
 
-def measure_resizes(options, config, data_flags):
+def measure_resizes(options: argparse.Namespace, config: Path, data_flags: list[str]) -> bool:
     probe = Probe(config)
     probe.store_writes("small")
     probe.cursor = probe.read_feed(probe.events, "")
@@ -197,7 +204,7 @@ def measure_resizes(options, config, data_flags):
     return is_covered and bench.returncode == 0 and not probe.failures and latency["max_ms"] < 1000
 
 
-def main():
+def main() -> int:
     options = parse_arguments()
     data_flags, loader = ["--prefix", "resize", "--accounts", str(options.accounts)], options.earlier_binary or options.binary
     with tempfile.TemporaryDirectory() as root:

@@ -11,30 +11,32 @@ import subprocess
 import sys
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
+Event = tuple[float, str, str, str]
 WORST_SECOND_COUNT = 10
 LOG_LINE = re.compile(r'time=(\S+) level=\w+ msg="(elected leader|transferring leadership|node started|the process was paused[^"]*|a quorum finds[^"]*)"(.*)')
 
 
-def print_timeline(result):
+def print_timeline(result: dict[str, Any]) -> None:
     latency = result["latency"]
     print(f"committed {result['committed_per_s']:.0f}/s, {result['errors']} errors, {result['retries']} retries; "
           f"p50 {latency['p50_ms']:.0f}, p99 {latency['p99_ms']:.0f}, longest {latency['max_ms']:.0f} ms")
     print("p99 by second:", *(f"{interval['latency']['p99_ms']:.0f}" for interval in result["timeline"]))
     print("second committed/s    p50    p99 longest")
-    worst = sorted(result["timeline"], key=lambda interval: -interval["latency"]["p99_ms"])[:WORST_SECOND_COUNT]
-    for interval in sorted(worst, key=lambda interval: interval["start_s"]):
+    worst = sorted(result["timeline"], key=lambda interval: -float(interval["latency"]["p99_ms"]))[:WORST_SECOND_COUNT]
+    for interval in sorted(worst, key=lambda interval: float(interval["start_s"])):
         latency = interval["latency"]
         print(f"{interval['start_s']:6.0f} {interval['committed_per_s']:11.0f} {latency['p50_ms']:6.0f} {latency['p99_ms']:6.0f} {latency['max_ms']:7.0f}")
 
 
-def read_events(log_paths, start_time):
+def read_events(log_paths: list[Path], start_time: float) -> list[Event]:
     """Returns (seconds since start_time, node, message, attributes), in order."""
     return sorted((datetime.fromisoformat(match[1]).timestamp() - start_time, path.stem, match[2], match[3])
                   for path in log_paths for match in map(LOG_LINE.match, path.read_text().splitlines()) if match)
 
 
-def print_hosts(cpu_paths, nodes_path, events):
+def print_hosts(cpu_paths: list[Path], nodes_path: Path, events: list[Event]) -> None:
     leaders = {attributes.split()[0].removeprefix("group="): node for _, node, message, attributes in events if message == "elected leader"}
     rows = [line.split() for line in nodes_path.read_text().splitlines()]
     print("host: cores busy, stolen, used by nodes (mean/maximum); groups led at the end")
@@ -50,15 +52,15 @@ def print_hosts(cpu_paths, nodes_path, events):
         print(f"{samples[0][1]:8} {names[0]:11}", *columns, *(group for group, node in leaders.items() if node in names))
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 4:
         sys.exit(__doc__)
     directory, name = Path(sys.argv[1]), sys.argv[2]
 
-    def list_files(pattern):
+    def list_files(pattern: str) -> list[Path]:
         return [path for output_directory in sys.argv[3:] for path in sorted(Path(output_directory).glob(pattern))]
 
-    merge = [os.environ.get("CHECKOUTDB", "checkoutdb"), "bench-merge", "--config", directory / "config", "--skip-audit", "--json"]
+    merge = [os.environ.get("CHECKOUTDB", "checkoutdb"), "bench-merge", "--config", str(directory / "config"), "--skip-audit", "--json"]
     # bench-merge exits with 1 after a run with errors, and still prints the result.
     result = json.loads(subprocess.run([*merge, *list_files(f"{name}.*.json")], stdout=subprocess.PIPE).stdout)
     print_timeline(result)
