@@ -191,6 +191,10 @@ func TestConcurrentPatchesOfOneSKUAllApply(t *testing.T) {
 func startClusterWithUnitInDoubt(t *testing.T) (*clustertest.Cluster, *client.Client) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
+	return c, sellUnitInDoubt(t, c)
+}
+
+func sellUnitInDoubt(t *testing.T, c *clustertest.Cluster) *client.Client {
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
 	store := openGoClient(t, getAdminConfig(c))
 	c.RequireNoError(c.HoldDelivery(t.Context()))
@@ -198,12 +202,17 @@ func startClusterWithUnitInDoubt(t *testing.T) (*clustertest.Cluster, *client.Cl
 		CustomerID: "ann", IdempotencyKey: "cart-1", Lines: []client.Line{{SKU: "tent", Quantity: 1, UnitPrice: 1}}, Payment: client.Payment{Authorization: "a", Amount: 1},
 	})
 	c.RequireNoError(err)
-	return c, store
+	return store
 }
 
 // The response has the exact stock, which nobody knows.
 func TestAppliedPatchWithStockGets503AsExpected(t *testing.T) {
-	c, store := startClusterWithUnitInDoubt(t)
+	t.Parallel()
+	runWithoutElection(t, clustertest.Options{}, checkPatchWithUnitInDoubt)
+}
+
+func checkPatchWithUnitInDoubt(t *testing.T, c *clustertest.Cluster, hasElected func() bool) bool {
+	store := sellUnitInDoubt(t, c)
 	etag := sendSKURequest(t.Context(), c, 0, readTent+"/availability", "", "").etag
 	response := sendSKURequest(t.Context(), c, 0, patchTent, etag, `{"on_sale":false}`)
 	if availability, err := store.GetAvailability(t.Context(), "tent"); err != nil || availability.OnSale {
@@ -213,7 +222,11 @@ func TestAppliedPatchWithStockGets503AsExpected(t *testing.T) {
 	if !isRefused && (response.statusCode != http.StatusOK || !strings.Contains(response.body, `"stock":4`)) {
 		t.Fatalf("the patch returned %+v, expected 503 or the stock 4", response)
 	}
+	if !isRefused && hasElected() {
+		return false
+	}
 	knownissue.ExpectFailure(t, knownissue.Deterministic, isRefused, "the applied patch got 503")
+	return true
 }
 
 func TestPatchWithoutStockSucceedsWhileCheckoutIsInDoubt(t *testing.T) {

@@ -78,7 +78,7 @@ func TestSalvageKeepsAcknowledgedWritesThatWereNotDelivered(t *testing.T) {
 	var dumps dumpSet
 	var orderNodes []string
 	var sale, cardSale *client.Order
-	runStep(t, "source", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
+	runWithoutElection(t, singleGroups, func(t *testing.T, c *clustertest.Cluster, hasElected func() bool) bool {
 		createShop(t, c, 10, 1000)
 		s := openShop(t, c)
 		s.requireTotals(10, 1000)
@@ -86,7 +86,11 @@ func TestSalvageKeepsAcknowledgedWritesThatWereNotDelivered(t *testing.T) {
 		_, err := s.CreateAccounts(t.Context(), []client.NewAccount{{CustomerID: "alice", Balance: 5}, {CustomerID: "bob", Balance: 7}})
 		c.RequireNoError(err)
 		sale, cardSale = s.buy("sale", 2, ""), s.buy("card-sale", 1, "auth-1")
+		if hasElected() {
+			return false
+		}
 		dumps, orderNodes = killAndDump(t, c, directory), c.RequireNodes("group:order-0")
+		return true
 	})
 	withoutOrders := runSalvage(t, append(dumps[layout.Payment], "--missing", strings.Join(orderNodes, ","))...)
 	withoutOrders.requireListed(t, salvage.UndecidedCreation, "bob")
