@@ -73,7 +73,8 @@ With 16 million accounts and a read per checkout, two payment leaders' threads d
 | 6/2/2, with rounds of 4 ms | 16 million; 30 | 27.1/55 | 46 | 9.8/20 | 62 |
 | **6/2/3**, with those and [eager positions](../performance/sell-out-latency.md#positions-that-do-not-wait-for-a-round) | | 23.3/45 | 38 | 7.6/14 | 64 |
 
-`dev` now chooses 6/2/3. Eight order groups make more messages for the order leader's shared thread, which is 85% busy.
+`dev` now chooses 6/2/3. [Runs of 60 s](../../experiments/performance/sustained-peaks.md) on a later build did not hold that rate.
+Eight order groups make more messages for the order leader's shared thread, which is 85% busy.
 
 ## On separate machines
 
