@@ -42,7 +42,7 @@ func writeGoldenFile(t *testing.T, table state.Table) []byte {
 		err = errors.Join(err, writer.AddRow(key, value[:]))
 	}
 	descriptor, finishErr := writer.Finish()
-	err = errors.Join(err, finishErr, output.Sync(), output.Close())
+	err = errors.Join(err, finishErr, output.Close())
 	file, openErr := disk.Open("file")
 	if err := errors.Join(err, openErr); err != nil {
 		t.Fatal(err)
