@@ -11,7 +11,7 @@
 #   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
 #   audit                       Scan its shards of an idle cluster, into audit.SHARD.json for audit-merge.
 #   sample NAME TIME SECONDS    Write the host's and its nodes' counters at TIME and SECONDS later to NAME.HOST.usage.
-#   monitor NAME TIME SECONDS   Write the host's busy and steal time and its nodes' CPU time, each second, to NAME.HOST.cpu.
+#   monitor NAME TIME SECONDS   Write the CPU time and the TCP counters of the host, each second, to NAME.HOST.cpu.
 #   profile NAME TIME SECONDS   Write a CPU profile of each of its nodes to NAME.NODE.pprof.
 # TIME can be "next": a multiple of 10 s that is 4 to 13 s ahead. Hosts that get the step within a second rarely disagree on it.
 # Environment: CHECKOUTDB (the binary), DATA_DIRECTORY, RUN_DIRECTORY (memory-backed) and OUTPUT_DIRECTORY.
@@ -117,15 +117,18 @@ print_counters() {
   done
 }
 
-# Prints lines of "TIME HOST BUSY_TICKS STEAL_TICKS NODE_TICKS". It starts no process but sleep, to stay cheap beside the nodes.
+# Prints "TIME HOST", the host's busy and steal ticks, its nodes' user and system ticks, and its TCP segments, retransmissions,
+# dials and connections. It starts no process, to stay cheap beside the nodes.
 print_ticks() {
-  local user nice system irq softirq steal node_ticks=0 pid fields
+  local user nice system irq softirq steal node_user=0 node_system=0 pid fields tcp
   read -r _ user nice system _ _ irq softirq steal _ </proc/stat
   for name in "${names[@]}"; do
     { read -r pid <"$run_directory/$name.pid" && read -ra fields <"/proc/$pid/stat"; } 2>/dev/null || continue
-    node_ticks=$((node_ticks + fields[13] + fields[14]))
+    node_user=$((node_user + fields[13])) node_system=$((node_system + fields[14]))
   done
-  echo "$EPOCHREALTIME $host $((user + nice + system + irq + softirq)) $steal $node_ticks"
+  tcp=$(</proc/net/snmp)
+  read -ra fields <<<"${tcp##*Tcp:}"
+  echo "$EPOCHREALTIME $host $((user + nice + system + irq + softirq)) $steal $node_user $node_system $((fields[9] + fields[10])) ${fields[11]} ${fields[4]} ${fields[8]}"
 }
 
 # The directory is a copy, so bootstrap first refuses, and prints the code that confirms the present disks.

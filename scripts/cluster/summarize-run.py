@@ -1,20 +1,23 @@
 #!/usr/bin/env python3
-"""Prints one run of host.sh: its totals, worst seconds, changes of leader, and each host's CPU and steal time.
+"""Prints one run of host.sh: its totals, worst seconds, changes of leader, and each host's CPU time, steal time and packets.
 
 Usage: summarize-run.py CLUSTER_DIRECTORY NAME OUTPUT_DIRECTORY...
 Each OUTPUT_DIRECTORY has the files of one or more hosts. CHECKOUTDB is the binary (default: checkoutdb).
 """
 import json
+import math
 import os
 import re
 import subprocess
 import sys
+from collections import defaultdict
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 Event = tuple[float, str, str, str]
 WORST_SECOND_COUNT = 10
+HOST_COLUMNS = ("busy", "steal", "node user", "node system", "segments", "resent", "dials", "connections")
 LOG_LINE = re.compile(r'time=(\S+) level=\w+ msg="(elected leader|transferring leadership|node started|the process was paused[^"]*|a quorum finds[^"]*)"(.*)')
 
 
@@ -36,20 +39,36 @@ def read_events(log_paths: list[Path], start_time: float) -> list[Event]:
                   for path in log_paths for match in map(LOG_LINE.match, path.read_text().splitlines()) if match)
 
 
+def read_host_usage(path: Path) -> list[float]:
+    """Returns the values of HOST_COLUMNS. A tick is 10 ms, and those of a node start again with its process."""
+    samples = [[float(field) for field in (row[0], *row[2:])] for row in map(str.split, path.read_text().splitlines())]
+    seconds = samples[-1][0] - samples[0][0]
+    totals = [sum(max(b[column] - a[column], 0) for a, b in zip(samples, samples[1:])) for column in range(1, 8)]
+    return [total / 100 / seconds for total in totals[:4]] + [total / seconds for total in totals[4:]] + [samples[-1][8]]
+
+
 def print_hosts(cpu_paths: list[Path], nodes_path: Path, events: list[Event]) -> None:
     leaders = {attributes.split()[0].removeprefix("group="): node for _, node, message, attributes in events if message == "elected leader"}
     rows = [line.split() for line in nodes_path.read_text().splitlines()]
-    print("host: cores busy, stolen, used by nodes (mean/maximum); groups led at the end")
+    usage_by_class = defaultdict(list)
+
+    def print_row(title: str, usage: list[float], *notes: str) -> None:
+        print(f"{title:32}", *(f"{value:11.{2 if index < 4 else 0}f}" for index, value in enumerate(usage)), *notes)
+
+    print(f"{'host; cores, or count/s':32}", *(f"{column:>11}" for column in HOST_COLUMNS), "groups led at the end")
     for path in cpu_paths:
-        samples = [line.split() for line in path.read_text().splitlines()]
-        if len(samples) < 2:
+        lines = path.read_text().splitlines()
+        if len(lines) < 2:
             continue
-        columns = []
-        for column in (2, 3, 4):  # A tick is 10 ms. The ticks of a node start again with its process.
-            rates = [max(int(b[column]) - int(a[column]), 0) / 100 / (float(b[0]) - float(a[0])) for a, b in zip(samples, samples[1:])]
-            columns.append(f"{sum(rates) / len(rates):.2f}/{max(rates):.2f}")
-        names = [row[2] if row[1] != "load" else "load" for row in rows if row[0] == samples[0][1]]
-        print(f"{samples[0][1]:8} {names[0]:11}", *columns, *(group for group, node in leaders.items() if node in names))
+        host, usage = lines[0].split()[1], read_host_usage(path)
+        names = [row[2] if row[1] != "load" else "load" for row in rows if row[0] == host]
+        groups = [group for group, node in leaders.items() if node in names]
+        kinds = "+".join(sorted({group.split("-")[0] for group in groups} - {"metadata"}))
+        usage_by_class[f"{kinds} leader" if kinds else "load" if names[0] == "load" else "follower"].append(usage)
+        print_row(f"{host} {names[0]}", usage, *groups)
+    for host_class, usages in sorted(usage_by_class.items()):
+        for title, share in (("p50", 0.5), ("p90", 0.9), ("max", 1)):
+            print_row(f"{len(usages)} x {host_class}, {title}", [sorted(values)[math.ceil(share * len(values)) - 1] for values in zip(*usages)])
 
 
 def main() -> None:
