@@ -187,13 +187,7 @@ func TestConcurrentPatchesOfOneSKUAllApply(t *testing.T) {
 	writers.Wait()
 }
 
-// startClusterWithUnitInDoubt sells a unit of the SKU tent, whose inventory group does not learn of the commit.
-func startClusterWithUnitInDoubt(t *testing.T) (*clustertest.Cluster, *client.Client) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
-	return c, sellUnitInDoubt(t, c)
-}
-
+// sellUnitInDoubt sells a unit of the SKU tent, whose inventory group does not learn of the commit.
 func sellUnitInDoubt(t *testing.T, c *clustertest.Cluster) *client.Client {
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
 	store := openGoClient(t, getAdminConfig(c))
@@ -230,12 +224,21 @@ func checkPatchWithUnitInDoubt(t *testing.T, c *clustertest.Cluster, hasElected 
 }
 
 func TestPatchWithoutStockSucceedsWhileCheckoutIsInDoubt(t *testing.T) {
-	c, store := startClusterWithUnitInDoubt(t)
-	patched, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{OnSale: new(false), OmitStock: true})
-	c.RequireNoError(err)
-	availability, err := store.GetAvailability(t.Context(), "tent")
-	c.RequireNoError(err)
-	if patched.OnSale || availability.OnSale || availability.ETag != patched.ETag || availability.MinStock == availability.MaxStock {
-		t.Errorf("the patch returned %+v and the availability is %+v, expected one version that is off sale, and a unit in doubt", patched, availability)
-	}
+	t.Parallel()
+	runWithoutElection(t, clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster, hasElected func() bool) bool {
+		store := sellUnitInDoubt(t, c)
+		patched, patchErr := store.PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false), OmitStock: true})
+		availability, err := store.GetAvailability(t.Context(), "tent")
+		err = errors.Join(patchErr, err)
+		if isInDoubt := err == nil && availability.MinStock == 4 && availability.MaxStock == 5; !isInDoubt {
+			if hasElected() {
+				return false
+			}
+			t.Fatalf("got the availability %+v and the error %v, expected a stock of 4 to 5 after the patch", availability, err)
+		}
+		if patched.OnSale || availability.OnSale || availability.ETag != patched.ETag {
+			t.Errorf("the patch returned %+v and the availability is %+v, expected one version that is off sale", patched, availability)
+		}
+		return true
+	})
 }
