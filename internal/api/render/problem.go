@@ -49,7 +49,7 @@ var problems = [OutcomeCount]struct {
 	schema.InvalidRequest:        {http.StatusBadRequest, "", "the request is invalid"},
 	schema.SalvageRequired:       {http.StatusServiceUnavailable, "", "this cluster has lost writes in only some groups, and accepts no new ones; an operator must replace it by means of dump and salvage"},
 	schema.WritesStopped:         {http.StatusServiceUnavailable, "", "an operator has stopped writes; retry later with the same idempotency key"},
-	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, from a history that was rolled back, or from a group that a resize has deleted; read the feed from its start and skip the events already processed, which are identified by event_id and refund_id"},
+	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, from a history that was rolled back, or from a group that a resize has replaced; read the list from its start, and in the feed skip the events already processed, which are identified by event_id and refund_id"},
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
 	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout or a leader change, so the outcome is unknown; retry with the same idempotency key"},
