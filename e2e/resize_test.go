@@ -99,6 +99,7 @@ func TestResizeSurvivesPowerFailureAndFreesItsNodes(t *testing.T) {
 		c.checkHistory()
 		freed := []string{"spare-order-1", "spare-order-2", "spare-order-3", "spare-order-4", "spare-order-5"}
 		c.RequireNoError(c.Kill(freed...))
+		requireCommandError(t, c.Cluster, "has no leader, so consumers cannot finish its events", "status")
 		c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, freed[1:]...))
 		requireCommandOutput(c, "The groups order-", "recover-quorum", "--lost", freed[0], "--accept-data-loss")
 		c.RequireNoError(c.Restart(replacedMachine, freed[0]))

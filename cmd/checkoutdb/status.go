@@ -18,7 +18,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "The exit status is non-zero if a group has no leader, if an order group gets no commits from an inventory or payment group, or if a node reports a problem that it has not repaired."
+	return "The exit status is non-zero if a group has no leader, even a retired one that still has events, if an order group gets no commits from an inventory or payment group, or if a node reports a problem that it has not repaired."
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -63,8 +63,8 @@ func (c *statusCommand) checkReport(ctx context.Context, client *operator.Client
 	default:
 		err = errors.Join(report.CheckLeaders(), report.CheckProblems())
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = client.CheckPaths(ctx, report)
 	}
-	return client.CheckPaths(ctx, report)
+	return errors.Join(err, report.CheckRetiredGroups())
 }

@@ -22,6 +22,8 @@ type Report struct {
 	ClusterID string        `json:"cluster_id"`
 	Nodes     []NodeReport  `json:"nodes"`
 	Groups    []GroupReport `json:"groups"`
+	// RetiredGroups has the order groups that a resize has replaced, and that still serve their events.
+	RetiredGroups []GroupReport `json:"retired_groups,omitempty"`
 	// standbyGroups has those of listGroupsOfStandbySets, on which no checkout depends.
 	standbyGroups []GroupReport
 	Topology      TopologyReport `json:"topology"`
@@ -160,6 +162,29 @@ func (r *Report) CheckLeaders() error {
 		return fmt.Errorf("%d of %d groups have no leader: %s", len(names), len(r.Groups), joinNames(names))
 	}
 	return nil
+}
+
+// CheckRetiredGroups returns an error if a retired group cannot serve its events. No checkout depends on one.
+func (r *Report) CheckRetiredGroups() error {
+	if problems := r.listRetiredGroupProblems(); len(problems) > 0 {
+		return errors.New(problems[0])
+	}
+	return nil
+}
+
+func (r *Report) listRetiredGroupProblems() (problems []string) {
+	for _, group := range r.RetiredGroups {
+		if group.Leader != "" {
+			continue
+		}
+		var members []string
+		for _, replica := range group.Replicas {
+			members = append(members, replica.Node)
+		}
+		problems = append(problems, fmt.Sprintf("retired group %s has no leader, so consumers cannot finish its events; "+
+			"run its members %s until retired_group_retention ends", group.Name, joinNames(members)))
+	}
+	return problems
 }
 
 // CheckProblems returns an error if a node reports a problem that is not repaired, or if a leader is unreachable:

@@ -67,6 +67,11 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		}
 		report.Groups = append(report.Groups, groupReport)
 	}
+	for i := range c.Config.Layout.Groups {
+		if group := &c.Config.Layout.Groups[i]; group.State == layout.RetiredGroup && group.Kind == layout.Order {
+			report.RetiredGroups = append(report.RetiredGroups, report.summarizeGroup(group, statuses))
+		}
+	}
 	for _, group := range listGroupsOfStandbySets(c.Config.Layout) {
 		report.standbyGroups = append(report.standbyGroups, report.summarizeGroup(group, statuses))
 	}

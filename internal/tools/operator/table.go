@@ -39,7 +39,8 @@ func (r *Report) FormatTable(includeAll bool) string {
 		repairedProblems = append(repairedProblems, node.listProblems(true)...)
 	}
 	return output.String() + r.formatTopology() + formatList("Operations", r.Topology.Operations, includeAll) +
-		formatList("Problems", r.listProblems(nil), includeAll) + formatList("Repaired problems", repairedProblems, includeAll)
+		formatList("Problems", append(r.listRetiredGroupProblems(), r.listProblems(nil)...), includeAll) +
+		formatList("Repaired problems", repairedProblems, includeAll)
 }
 
 func formatList(title string, lines []string, includeAll bool) string {
