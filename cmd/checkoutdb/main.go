@@ -57,8 +57,10 @@ type commandLine struct {
 	Audit      auditCommand      `cmd:"" group:"Work with data" help:"Reconcile orders, charges, stock and balances."`
 	AuditMerge auditMergeCommand `cmd:"" group:"Work with data" help:"Combine the results of audit --shard from several machines."`
 
-	Bench      benchCommand      `cmd:"" group:"Measure" help:"Send load, check every answer, and report throughput and latency."`
-	BenchMerge benchMergeCommand `cmd:"" group:"Measure" help:"Combine the results of bench --shard from several machines, and audit."`
+	Bench       benchCommand       `cmd:"" group:"Measure" help:"Send load, check every answer, and report throughput and latency."`
+	BenchMerge  benchMergeCommand  `cmd:"" group:"Measure" help:"Combine the results of bench --shard from several machines, and audit."`
+	Trace       traceCommand       `cmd:"" group:"Measure" help:"Record the steps of sampled checkouts in every node."`
+	TraceReport traceReportCommand `cmd:"" group:"Measure" help:"Show where the time of a trace's checkouts goes."`
 }
 
 func getVersion() string {

@@ -26,6 +26,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
@@ -83,6 +84,9 @@ type Options struct {
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
 	EnableFaultInjection bool
+	// CaptureTrace starts Recorder, which can be nil, and stops it at the end of its context.
+	Recorder     *trace.Recorder
+	CaptureTrace func(context.Context) (*trace.Trace, error)
 }
 
 // Server is one node's HTTP API.
@@ -102,6 +106,8 @@ type Server struct {
 	boundAddress          string
 	nodeCertificateExpiry time.Time
 	listGenerations       func() []uint32
+	recorder              *trace.Recorder
+	captureTrace          func(context.Context) (*trace.Trace, error)
 
 	routes   []*route
 	unrouted *route
@@ -157,6 +163,7 @@ func newServer(options Options) (*Server, error) {
 		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
+		recorder: options.Recorder, captureTrace: options.CaptureTrace,
 		loops: options.Loops, handshakes: handshakeSet{slots: make(chan struct{}, maxHandshakeCount)},
 	}
 	if s.logger == nil {

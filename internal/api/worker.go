@@ -194,6 +194,9 @@ func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	}
 	e.reportStoppedGroups()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
+	if w.server.recorder.IsActive() {
+		r.recordCheckouts(w.server.recorder)
+	}
 	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)
 	w.response.OnRelease = onRelease

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
@@ -45,6 +46,8 @@ type Options struct {
 	VersionGate *version.Gate
 	// Topology is nil in simulations without a metadata group.
 	Topology *TopologyOptions
+	// Recorder is nil in simulations.
+	Recorder *trace.Recorder
 }
 
 // Binding is an actor with its port.
@@ -130,7 +133,7 @@ func (o *Options) newStateMachine(group *layout.Group, store state.Store, outbox
 }
 
 func (o *Options) newOutbox(port message.Port) message.Outbox {
-	return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port), VersionGate: o.VersionGate}
+	return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port), VersionGate: o.VersionGate, Recorder: o.Recorder}
 }
 
 func (o *Options) newRandom() *rand.Rand {

@@ -22,7 +22,6 @@ var availableCoreCount = runtime.GOMAXPROCS(0)
 
 // idleClock measures the mean idle and steal time of the cores on which this process may run.
 type idleClock struct {
-	// file stays open for the life of the process.
 	file   *os.File
 	buffer []byte
 	// idleTicks and stealTicks have the last reading of each core.
@@ -32,18 +31,33 @@ type idleClock struct {
 
 // openIdleClock returns the functions of liveness.Sensors, which are nil if the kernel reports no idle time.
 func openIdleClock() (readIdleTime, getStealTime func() time.Duration) {
-	content, err := os.ReadFile("/proc/stat")
-	if err != nil {
-		return nil, nil
-	}
-	c := &idleClock{buffer: make([]byte, maxCPULineSize*(1+bytes.Count(content, []byte("\ncpu")))), idleTicks: map[int]int64{}, stealTicks: map[int]int64{}}
-	if c.addReading(content, getAffinity()); c.total == 0 {
-		return nil, nil
-	}
-	if c.file, err = os.Open("/proc/stat"); err != nil {
+	c := newIdleClock()
+	if c == nil {
 		return nil, nil
 	}
 	return c.readTime, func() time.Duration { return c.stealTotal }
+}
+
+// newIdleClock returns nil if the kernel reports no idle time.
+func newIdleClock() *idleClock {
+	content, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return nil
+	}
+	c := &idleClock{buffer: make([]byte, maxCPULineSize*(1+bytes.Count(content, []byte("\ncpu")))), idleTicks: map[int]int64{}, stealTicks: map[int]int64{}}
+	if c.addReading(content, getAffinity()); c.total == 0 {
+		return nil
+	}
+	if c.file, err = os.Open("/proc/stat"); err != nil {
+		return nil
+	}
+	return c
+}
+
+func (c *idleClock) closeFile() {
+	if c != nil {
+		_ = c.file.Close() // It was only read.
+	}
 }
 
 func getAffinity() (cores unix.CPUSet) {

@@ -21,6 +21,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
@@ -68,6 +69,7 @@ type node struct {
 	engine     *core.Engine
 	router     *router
 	goroutines sync.WaitGroup
+	recorder   trace.Recorder
 
 	marks      *watermark.Store
 	directory  *store.Directory
@@ -147,7 +149,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	server, err := api.Listen(api.Options{
 		Loops: n.router.clientLoops, ListenAddress: n.Listen.API,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
-		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates,
+		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates, Recorder: &n.recorder, CaptureTrace: n.captureTrace,
 	})
 	if err != nil {
 		return err
@@ -177,7 +179,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
-		VersionGate: &n.topology.gate,
+		VersionGate: &n.topology.gate, Recorder: &n.recorder,
 		Sensors: liveness.Sensors{
 			CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
 			IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },

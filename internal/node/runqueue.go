@@ -19,7 +19,8 @@ type runQueueClock struct {
 	threadCount int
 	// waitTimesByPath has the last reading of each file.
 	waitTimesByPath map[string]time.Duration
-	total           time.Duration
+	// threadTotal sums the waits of all threads.
+	total, threadTotal time.Duration
 }
 
 // selectRunQueueClock returns the value of liveness.Sensors.ReadRunQueueTime.
@@ -27,7 +28,11 @@ func (n *node) selectRunQueueClock() func() time.Duration {
 	if n.config.CountColocated(n.self) == 1 {
 		return nil
 	}
-	return (&runQueueClock{waitTimesByPath: map[string]time.Duration{}}).readTime
+	return newRunQueueClock().readTime
+}
+
+func newRunQueueClock() *runQueueClock {
+	return &runQueueClock{waitTimesByPath: map[string]time.Duration{}}
 }
 
 func (c *runQueueClock) readTime() time.Duration {
@@ -39,6 +44,7 @@ func (c *runQueueClock) readTime() time.Duration {
 	for _, file := range c.files {
 		if waitTime, err := readWaitTime(file); err == nil {
 			longestWait = max(longestWait, waitTime-c.waitTimesByPath[file.Name()])
+			c.threadTotal += waitTime - c.waitTimesByPath[file.Name()]
 			c.waitTimesByPath[file.Name()] = waitTime
 		}
 	}
@@ -59,11 +65,15 @@ func readWaitTime(file *os.File) (time.Duration, error) {
 	return time.Duration(nanoseconds), err
 }
 
-func (c *runQueueClock) reopenFiles() {
+func (c *runQueueClock) closeFiles() {
 	for _, file := range c.files {
 		_ = file.Close() // It was only read.
 	}
 	c.files = nil
+}
+
+func (c *runQueueClock) reopenFiles() {
+	c.closeFiles()
 	paths, _ := filepath.Glob("/proc/self/task/*/schedstat") // It fails only for a malformed pattern.
 	for _, path := range paths {
 		if file, err := os.Open(path); err == nil {

@@ -115,7 +115,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 	firstID := rpc.DrawFirstID(outbox.Self.Port, random)
 	g := &Gateway{
 		self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
-		requester: rpc.NewRequester(outbox, random), round: round{requester: rpc.NewRequester(outbox, random)}, responder: rpc.NewResponder(outbox),
+		requester: rpc.NewRequester(outbox, random), round: newRound(outbox, random), responder: rpc.NewResponder(outbox),
 		clockOffsets: map[layout.NodeID]rpc.Timestamp{}, latePeriods: map[layout.NodeID]latePeriod{},
 		callQueue: callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
 	}

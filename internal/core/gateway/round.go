@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // A round whose calls are unanswered lasts 1/roundsPerLatency of their latency, from minRoundInterval up to
@@ -23,12 +25,18 @@ var _ message.Batcher = (*Gateway)(nil)
 // round holds the calls for other nodes until the next round starts.
 type round struct {
 	requester *rpc.Requester
+	recorder  *trace.Recorder
+	port      message.Port
 	// number is that of the last round, of which awaitedCount calls are unanswered. heldCount calls are in the next.
 	number                  uint64
 	awaitedCount, heldCount int
 	endsAt                  time.Time
 	// latency is the highest recent mean of any flow. It decays slowly, because that of an overloaded flow varies.
 	latency time.Duration
+}
+
+func newRound(outbox message.Outbox, random *rand.Rand) round {
+	return round{requester: rpc.NewRequester(outbox, random), recorder: outbox.Recorder, port: outbox.Self.Port}
 }
 
 // selectRequester returns the Requester for the next copy of a call.
@@ -41,6 +49,9 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 		r.removeCall(p)
 		p.roundNumber = r.number + 1
 		r.heldCount++
+		if id := r.recorder.SampleRequest(p.call.Request); id != 0 {
+			r.recorder.Record(trace.Event{Kind: trace.CallHeld, CheckoutID: id, Peer: uint16(r.port), Number: p.roundNumber})
+		}
 		roundTrip := &g.getFlow(p).roundTrip
 		r.latency = max(r.latency, min(roundTrip.GetMean(), maxDeviationCount*roundTrip.GetDeviation()))
 	}
@@ -59,8 +70,9 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	if r.heldCount == 0 {
 		return false
 	}
-	r.requester.Flush()
 	r.number++
+	r.recorder.Record(trace.Event{Kind: trace.GatewayRoundStarted, Peer: uint16(r.port), Number: r.number})
+	r.requester.Flush()
 	interval := min(max(r.latency/roundsPerLatency, minRoundInterval), maxRoundInterval)
 	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(interval)
 	r.latency -= r.latency / latencyDecayRounds

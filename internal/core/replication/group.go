@@ -13,6 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const (
@@ -163,7 +164,16 @@ func (g *raftGroup) restartRaft() {
 }
 
 // step ignores errors, which only report a message that raft discarded.
-func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
+func (g *raftGroup) step(m *pb.Message) {
+	if g.host.Outbox.Recorder.IsActive() && m.GetType() == pb.MsgAppResp && !m.GetReject() {
+		g.recordStep(trace.EntryAcknowledged, g.Members[m.GetFrom()-1], m.GetIndex())
+	}
+	_ = g.node.Step(m)
+}
+
+func (g *raftGroup) recordStep(kind trace.Kind, peer layout.NodeID, index uint64) {
+	g.host.Outbox.Recorder.Record(trace.Event{Kind: kind, Group: g.ID, Peer: uint16(peer), Number: index})
+}
 
 // isLeader is as of the last Ready.
 func (g *raftGroup) isLeader() bool { return g.role == raft.StateLeader }
@@ -266,6 +276,9 @@ func (g *raftGroup) acknowledgeApply(m *pb.Message) {
 func (g *raftGroup) deliverEntries(last uint64) {
 	if last <= g.deliveredIndex {
 		return
+	}
+	if g.isLeader() {
+		g.recordStep(trace.EntryCommitted, 0, last)
 	}
 	base := g.log.base.Index
 	g.committed, g.deliveredIndex = appendEntries(g.committed, g.log.entries[g.deliveredIndex-base:last-base]), last

@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // idleLogTicks without a write make a log idle.
@@ -112,6 +113,9 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 	}
 	for _, entry := range m.Entries {
 		g.log.appendEntry(entry)
+	}
+	if len(m.Entries) > 0 {
+		g.recordStep(trace.EntryAppended, 0, g.log.getLast().Index)
 	}
 	if mustWrite {
 		g.writeRecord(record)

@@ -12,6 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // TickInterval is the unit of all Raft timeouts.
@@ -236,6 +237,7 @@ func (h *Host) Flush(now time.Time) time.Time {
 	}
 	if len(h.records) > 0 {
 		h.sentSequence++
+		h.Outbox.Recorder.Record(trace.Event{Kind: trace.LogWriteQueued, Number: h.sentSequence})
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records, h.writeTick = nil, h.tickCount
 	}

@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const logRetryDelay = 100 * time.Millisecond
@@ -47,6 +48,9 @@ func (w *LogWriter) Flush(now time.Time) time.Time {
 	for !now.Before(w.retryAt) {
 		if len(w.current.records) == 0 {
 			w.current, w.queued = w.queued, w.current
+			if len(w.current.records) > 0 {
+				w.outbox.Recorder.Record(trace.Event{Kind: trace.LogWriteStarted, Number: w.current.sequence})
+			}
 		}
 		err := w.log.Append(w.current.records) // Without records, it starts the releases.
 		if len(w.current.records) == 0 || errors.Is(err, raftlog.ErrInProgress) {
@@ -56,6 +60,7 @@ func (w *LogWriter) Flush(now time.Time) time.Time {
 			w.retryAt = now.Add(logRetryDelay)
 			break
 		}
+		w.outbox.Recorder.Record(trace.Event{Kind: trace.LogSynced, Number: w.current.sequence})
 		w.outbox.Post(message.ReplicationPort, logSynced{w.current.sequence})
 		clear(w.current.records)
 		w.current.records = w.current.records[:0]

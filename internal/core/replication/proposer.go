@@ -6,6 +6,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const maxEntryBytes = 256 << 10
@@ -25,7 +27,8 @@ type Proposer struct {
 	reads   []ReadCallback
 	encoder entryEncoder
 	// unapplied has the reads of each proposal that the Host has, oldest first.
-	unapplied [][]ReadCallback
+	unapplied     [][]ReadCallback
+	proposalCount uint64
 	// The reads of unapplied[:expiringCount] expire at expiryAt.
 	expiringCount int
 	expiryAt      time.Time
@@ -74,6 +77,8 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 }
 
 func (p *Proposer) postProposal() {
+	p.proposalCount++
+	p.outbox.Recorder.Record(trace.Event{Kind: trace.EntryProposed, Group: p.group, Number: p.proposalCount})
 	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, p.encoder.encodeEntry(p.data)})
 	p.unapplied = append(p.unapplied, p.reads)
 	p.data, p.reads = p.data[:0], nil
@@ -118,6 +123,14 @@ func (p *Proposer) getReadDeadline(expectsCommands bool) time.Time {
 
 func (p *Proposer) getRoundDeadline() time.Time {
 	return p.pipeline.GetRoundDeadline(p.roundStart, len(p.unapplied))
+}
+
+// recordApply precedes the apply of an entry of this term.
+func (p *Proposer) recordApply(entry raftlog.Entry) {
+	if recorder := p.outbox.Recorder; recorder.IsActive() && !isHistoryEntry(entry.Data) {
+		recorder.Record(trace.Event{Kind: trace.ProposalCommitted, Group: p.group, Number: p.proposalCount + 1 - uint64(len(p.unapplied))})
+		recorder.Record(trace.Event{Kind: trace.EntryApplying, Group: p.group, Number: entry.Index})
+	}
 }
 
 // finishEntry follows the apply of the oldest unapplied proposal.

@@ -251,6 +251,9 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	if entry.Index != r.applied.Index+1 {
 		panic(fmt.Sprintf("group %s: committed entry %d follows applied index %d", r.Group.Name, entry.Index, r.applied.Index))
 	}
+	if r.proposer != nil && entry.Term == r.electedTerm {
+		r.proposer.recordApply(entry)
+	}
 	if entry.Term != r.applied.Term {
 		r.extendChain(HistoryPoint{entry.Index, r.getLastPoint().ID, entry.Term})
 	}

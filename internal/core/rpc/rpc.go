@@ -16,6 +16,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // maxMessageBytes is the size at which a message is sent without waiting for Flush.
@@ -29,7 +30,9 @@ var byteOrder = binary.LittleEndian
 // Caller identifies a request. A gateway that sends a request again keeps its ID.
 type Caller struct {
 	Node layout.NodeID
-	ID   uint64
+	// checkoutID is set by a Server.
+	checkoutID trace.CheckoutID
+	ID         uint64
 	// IsResent marks a copy that follows one that may have been executed.
 	IsResent   bool
 	isInternal bool
@@ -56,6 +59,12 @@ func (c Caller) getAddress() message.Address {
 
 // IsSame reports whether two Callers are copies of one request.
 func (c Caller) IsSame(other Caller) bool { return c.Node == other.Node && c.ID == other.ID }
+
+func (c *Caller) recordStep(recorder *trace.Recorder, kind trace.Kind) {
+	if c.checkoutID != 0 {
+		recorder.Record(trace.Event{Kind: kind, CheckoutID: c.checkoutID})
+	}
+}
 
 // Discard ends a copy that gets no response, because an earlier copy will.
 func (c Caller) Discard() { c.ticket.Cancel() }
@@ -269,6 +278,7 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	} else {
 		caller.ticket.Finish()
 	}
+	caller.recordStep(r.outbox.Recorder, trace.RequestAnswered)
 	payload := r.getPayload(caller.getAddress())
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)

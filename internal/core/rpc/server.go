@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // A leader asks gateways to send through its followers once maxDirectCount messages have come from outside its group
@@ -50,6 +51,7 @@ func NewServer(group *layout.Group, responder *Responder, start func(now time.Ti
 	}
 	s.queue.Start = func(now time.Time, request Request, ticket admission.Ticket) {
 		request.Caller.ticket = ticket
+		request.Caller.recordStep(responder.outbox.Recorder, trace.RequestAdmitted)
 		start(now, request)
 	}
 	return s
@@ -89,6 +91,8 @@ func (s *Server) addChunk(now time.Time) {
 		if request := &s.chunk[i]; request.GetRemainingTime(now) < 0 {
 			s.responder.Respond(request.Caller, schema.Response{Code: schema.Expired, Body: []byte{expiredOnArrival}})
 		} else {
+			request.Caller.checkoutID = s.responder.outbox.Recorder.SampleRequest(request.Body)
+			request.Caller.recordStep(s.responder.outbox.Recorder, trace.RequestArrived)
 			s.queue.Add(now, request.Priority, request.Body, *request)
 		}
 	}

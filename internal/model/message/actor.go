@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
@@ -70,6 +71,8 @@ type Outbox struct {
 	Sender Sender
 	// VersionGate says which messages and log commands the node may use.
 	VersionGate *version.Gate
+	// Recorder can be nil.
+	Recorder *trace.Recorder
 }
 
 // Send sends a payload to any node.

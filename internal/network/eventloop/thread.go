@@ -39,6 +39,7 @@ type thread struct {
 	// pollLimit is set by the first round after a poll. A backlog starts each round before the previous one has ended, and
 	// would otherwise keep the sockets unread until it is gone (journal/bugs/overload/rounds-starved-sockets.md).
 	pollLimit time.Time
+	clocks    threadClocks
 	handover
 
 	// stepNumber is odd while the thread is in a step of steppingLoop, which is not the primary Loop.
@@ -61,6 +62,7 @@ func (t *thread) isShared() bool { return t == t.scheduler.threads[0] }
 
 func (t *thread) run() {
 	t.now = time.Now()
+	t.iterationStart = t.now
 	for !t.scheduler.isStopping.Load() && t.moveLoops() {
 		t.yieldProcessor()
 		t.waitForEvents()
@@ -68,11 +70,13 @@ func (t *thread) run() {
 		t.roundCheckedAt = t.now
 		t.pollSockets(!t.now.Before(t.getPollTime()))
 		t.startRound()
+		sendStart := t.now
 		for _, l := range t.loops {
 			if len(l.deferred) > 0 {
 				t.runStep(l, (*Loop).runDeferred)
 			}
 		}
+		t.clocks.sending.Add(int64(t.now.Sub(sendStart)))
 		t.runBackgroundLoops()
 		if t.isShared() {
 			t.scheduler.balanceLoad(t.now)
@@ -114,6 +118,7 @@ func (t *thread) openGate(l *Loop) bool {
 
 func (t *thread) waitForEvents() {
 	wakeAt, isInRound := t.now.Add(maxWait), t.now.Before(t.getPollTime())
+	awaitsAnswers := false
 	if t.pollAt.After(t.roundCheckedAt) {
 		wakeAt = t.pollAt
 	}
@@ -128,6 +133,7 @@ func (t *thread) waitForEvents() {
 		wakeAt = message.GetEarlier(wakeAt, l.wakeAt)
 		hasRoundDeadline := l.roundDeadline.After(t.roundCheckedAt)
 		if hasRoundDeadline {
+			awaitsAnswers = true
 			wakeAt = message.GetEarlier(wakeAt, l.roundDeadline)
 		}
 		if l.isInRound.Load() != hasRoundDeadline { // It precedes the test of isPending, which WakeForRound sets first.
@@ -145,6 +151,7 @@ func (t *thread) waitForEvents() {
 	t.waiter.wait(waitStart, max(wakeAt.Sub(t.now), 0))
 	t.isWaiting.Store(false)
 	t.now = time.Now()
+	t.clocks.addIteration(waitStart.Sub(t.iterationStart), t.now.Sub(waitStart), awaitsAnswers)
 	t.iterationStart = t.now
 	if t.isShared() {
 		if t.scheduler.CountThreads() == 1 {

@@ -134,6 +134,9 @@ func (c *checkout) handleReply(reply client.Reply) {
 	}
 	r.mutex.Unlock()
 
+	if g.traceRecorder.IsActive() {
+		c.recordTrace(now)
+	}
 	if isAccepted {
 		g.followUp(c, &reply, &checked, now)
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const sharedRecorderCount = 32
@@ -33,6 +34,8 @@ type generator struct {
 	recorderPool sync.Pool
 	// nodeRecorders maps a base URL to its *recorder, if Options.NodeTimeline is set.
 	nodeRecorders sync.Map
+	// traceRecorder is nil without Options.TraceFile.
+	traceRecorder *trace.Recorder
 
 	// The padding keeps the counters that schedulers and reply handlers write on separate cache lines.
 	_ cpu.CacheLinePad

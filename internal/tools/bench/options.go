@@ -69,6 +69,7 @@ type Options struct {
 	MaxP99       time.Duration `group:"Report" json:"max_p99_ns" name:"max-p99" default:"50ms" help:"Highest p99 at which the rate counts as held."`
 	Interval     time.Duration `group:"Report" json:"interval_ns" default:"1s" help:"Resolution of the timeline."`
 	NodeTimeline bool          `group:"Report" json:"node_timeline" help:"Also record a timeline for each node, of the checkouts first sent to it."`
+	TraceFile    string        `group:"Report" json:"-" placeholder:"FILE" help:"Write the client's side of a trace, for trace-report."`
 	SkipAudit    bool          `group:"Report" json:"skip_audit" help:"Do not audit after the run."`
 
 	// TuneRuntime adjusts the whole process's scheduler and garbage collector to the rate while the load runs.

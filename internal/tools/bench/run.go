@@ -32,6 +32,10 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	defer g.closeClients()
 	rawsocket.GrowDescriptorTable()
+	writeTrace, err := g.startTrace()
+	if err != nil {
+		return nil, fmt.Errorf("--trace-file: %w", err)
+	}
 	if err := g.prepareData(ctx, target); err != nil {
 		return nil, err
 	}
@@ -59,6 +63,9 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	g.collectResult(ctx, result)
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if err := writeTrace(); err != nil {
+		return result, fmt.Errorf("--trace-file: %w", err)
 	}
 	if options.SkipAudit || options.Shard.Count > 1 {
 		return result, nil

@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // ConcludeAttempt implements scheduler.Host. Every decision passes through it.
@@ -73,6 +74,9 @@ func (l *leader) proposeDecision(a *attempt) {
 	}
 	l.scheduler.ObserveProposal(&a.transaction.Transaction)
 	l.buffer = l.attempts.AppendProposal(l.buffer[:0], &a.Attempt)
+	if id := l.outbox.Recorder.SampleRequest(a.Plan.Request); id != 0 {
+		l.outbox.Recorder.Record(trace.Event{Kind: trace.DecisionProposed, CheckoutID: id, Group: l.group.ID})
+	}
 	l.proposer.Propose(l.buffer)
 }
 

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // streamView is what a leader has proposed from one coordinator, so that it does not log duplicates and gaps.
@@ -82,10 +83,15 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.answerDuplicate(m.From, header, applied, reader)
 	case header.Number == view.position+1:
 		view.position++
+		p.recordBatchStep(trace.BatchReceived, header)
 		p.proposeBatch(applied, m.Payload, reader)
 	case header.Number > view.position:
 		p.sendReply(m.From, header.Term, view.position+1, commit.Gap, nil)
 	}
+}
+
+func (p *Participant) recordBatchStep(kind trace.Kind, header commit.Header) {
+	p.outbox.Recorder.Record(trace.Event{Kind: kind, Group: header.Group, Peer: uint16(p.group.ID), Number: header.Number})
 }
 
 // answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
@@ -153,6 +159,7 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	p.votes = p.votes[:0]
 	err := p.leadItems(header.Group, s, items)
 	if view := p.leader.streams[header.Group]; err == nil && view.term == header.Term {
+		p.recordBatchStep(trace.BatchAnswered, header)
 		p.sendApplied(view.coordinator, header, s, p.votes)
 	}
 	return err

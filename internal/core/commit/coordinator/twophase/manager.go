@@ -20,6 +20,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // Decider makes the final decisions.
@@ -220,5 +221,8 @@ func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 		prepare.Request = plan.Request
 	}
 	m.buffer = prepare.Append(m.buffer[:0])
+	if id := branch.Stream.options.Outbox.Recorder.SampleRequest(plan.Request); id != 0 {
+		branch.Stream.recordStep(trace.PrepareQueued, id, branch.Stream.GetNextNumber())
+	}
 	branch.Stream.addPrepare(now, m.buffer)
 }

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const (
@@ -142,7 +143,12 @@ func (s *Stream) SendBatch(now time.Time) {
 		s.progressAt = now
 	}
 	s.unanswered, s.items, s.flushAt, s.sentAt = append(s.unanswered, payload), s.items[:0], time.Time{}, now
+	s.recordStep(trace.BatchSent, 0, header.Number)
 	o.Outbox.Send(o.Tracker.GetLeader(s.group), payload)
+}
+
+func (s *Stream) recordStep(kind trace.Kind, id trace.CheckoutID, number uint64) {
+	s.options.Outbox.Recorder.Record(trace.Event{Kind: kind, CheckoutID: id, Group: s.options.Coordinator, Peer: uint16(s.group), Number: number})
 }
 
 // MarkAnswered requires IsUnanswered.
@@ -153,6 +159,7 @@ func (s *Stream) MarkAnswered(now time.Time, number uint64) {
 		s.timedNumber = 0
 	}
 	s.voteTimer.observeAnswer(now, number)
+	s.recordStep(trace.VotesReceived, 0, number)
 	index := number - s.firstNumber
 	s.unanswered[index] = nil
 	// A participant replies in order, so the earlier replies are lost.
