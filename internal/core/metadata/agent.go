@@ -19,6 +19,8 @@ const (
 	unassignedReportTicks = 2
 	// discoveryCount submissions without any reply suggest that all known machines of the metadata group were replaced.
 	discoveryCount = 3
+	// maxCopyBytesPerTick bounds the copies that answer submissions. After a change, a thousand nodes ask for over 50 MB at once.
+	maxCopyBytesPerTick = 8 << 20
 )
 
 // AgentOptions configures an Agent.
@@ -55,6 +57,8 @@ type Agent struct {
 	// stamp and copyPayload are those of Topology.
 	stamp       layout.Stamp
 	copyPayload []byte
+	// copiedBytes counts the copies of this tick.
+	copiedBytes int
 	// runningGroups omits the metadata group.
 	runningGroups  []layout.GroupID
 	postedSettings layout.Settings
@@ -141,7 +145,8 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 	if err != nil {
 		return
 	}
-	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch {
+	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch && (m.kind != submission || a.copiedBytes < maxCopyBytesPerTick) {
+		a.copiedBytes += len(a.copyPayload)
 		a.send(from, a.copyPayload)
 	}
 	switch m.kind {
@@ -200,6 +205,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 	if !a.advance(now) {
 		return a.tickAt
 	}
+	a.copiedBytes = 0
 	if a.tickCount == 1 && a.stamp.Epoch > 0 {
 		a.postToReplica(topologyAdopted{a.Topology})
 	}
@@ -210,7 +216,11 @@ func (a *Agent) Flush(now time.Time) time.Time {
 	}
 	a.postSettings()
 	own := a.createReport()
-	reports, isSubmitter := []Report{own}, len(a.members) > 0 || a.tickCount%unassignedReportTicks == 1
+	// At the first tick no member has heard another, so all five would connect to the metadata group.
+	reports, isSubmitter := []Report{own}, a.tickCount > 1
+	if len(a.members) == 0 {
+		isSubmitter = a.tickCount%unassignedReportTicks == 1
+	}
 	payload := reportMessage{heartbeat, a.stamp, reports}.encode()
 	for _, m := range a.members {
 		if m.node == own.Node {

@@ -27,6 +27,9 @@ const (
 	// The burst covers the first repairs of all links of a replica set.
 	repairInterval   = 10 * time.Millisecond
 	repairBurstCount = 16
+	// All nodes can wait for the same peer, so the repairs of a link between replica sets back off to fanInInterval times
+	// the node count. That peer then gets at most one dial per fanInInterval (journal/experiments/performance/thousand-nodes.md).
+	fanInInterval = 2 * time.Millisecond
 )
 
 // monitor schedules the repairs.
@@ -52,9 +55,9 @@ type linkState struct {
 	isAwaitingPong, isMonitored                                     bool
 	// awaitStartTime is when the wait for a pong began.
 	awaitStartTime time.Duration
-	// repairTime is when the wait for a pong times out, and timeoutCount how often it has.
-	repairTime   time.Duration
-	timeoutCount int
+	// repairTime is when the wait for a pong times out, after repairDelay, and timeoutCount how often it has.
+	repairTime, repairDelay time.Duration
+	timeoutCount            int
 	// roundTrip is the time from ping to pong, without the time for which the pong was deferred.
 	roundTrip rtt.Estimator
 	// receivedTimestamp is that of the peer's last ping.
@@ -63,6 +66,8 @@ type linkState struct {
 	// lastTrafficTime covers all outgoing frames, lastMessageTime only this node's messages for the peer, and
 	// lastReplicaMessageTime only those that involve no gateway.
 	lastTrafficTime, lastMessageTime, lastReplicaMessageTime time.Duration
+	// lastUrgentMessageTime excludes the topology's reports, for which no request waits.
+	lastUrgentMessageTime time.Duration
 }
 
 // encodeTimestamp returns microseconds modulo 2^32. Only differences are used.
@@ -75,6 +80,9 @@ func (p *peer) getTimeout() time.Duration {
 
 func (p *peer) recordMessage(m *message.Message, now time.Duration) {
 	p.lastTrafficTime, p.lastMessageTime = now, now
+	if m.To.Port != message.TopologyPort {
+		p.lastUrgentMessageTime = now
+	}
 	if !m.From.Port.IsGateway() && !m.To.Port.IsGateway() {
 		p.lastReplicaMessageTime = now
 	}
@@ -100,7 +108,8 @@ func (p *peer) awaitPong(now time.Duration) {
 	if p.isAwaitingPong {
 		return
 	}
-	p.isAwaitingPong, p.timeoutCount, p.awaitStartTime, p.repairTime = true, 0, now, now+p.getTimeout()
+	p.isAwaitingPong, p.timeoutCount, p.awaitStartTime = true, 0, now
+	p.scheduleRepair(now)
 	m := &p.transport.monitor
 	if !p.isMonitored {
 		p.isMonitored = true
@@ -200,12 +209,12 @@ func (p *peer) isIdle(now time.Duration) bool {
 
 func (p *peer) repairLink(now time.Duration) {
 	if c := p.connection; c != nil {
-		c.silence += p.getRepairDelay()
+		c.silence += p.repairDelay
 		p.isUrgentPingPending = true
 		c.writePending(now)
 	}
 	p.timeoutCount++
-	p.repairTime = now + p.getRepairDelay()
+	p.scheduleRepair(now)
 	if p.timeoutCount > 1 {
 		p.probeRelays(now)
 	}
@@ -214,12 +223,26 @@ func (p *peer) repairLink(now time.Duration) {
 	}
 }
 
-// getRepairDelay doubles the timeout once a repair includes probes, which cross two links.
-func (p *peer) getRepairDelay() time.Duration {
-	if p.timeoutCount > 1 {
-		return 2 * p.getTimeout()
+func (p *peer) scheduleRepair(now time.Duration) {
+	p.repairDelay = p.getTimeout()
+	if p.timeoutCount > 1 { // The repair included probes, which cross two links.
+		p.repairDelay *= 2
 	}
-	return p.getTimeout()
+	p.repairDelay = max(p.repairDelay, p.getBackoff(now))
+	p.repairTime = now + p.repairDelay
+}
+
+// getBackoff grows with the silence. A link that carries only reports starts at the limit.
+func (p *peer) getBackoff(now time.Duration) time.Duration {
+	t := p.transport
+	if p.timeoutCount == 0 || slices.Contains(t.getDirectory()[t.self.Node].Neighbors, p.id) {
+		return 0
+	}
+	limit := time.Duration(len(t.peers)) * fanInInterval
+	if now-p.lastMessageTime < outageTimeout && now-p.lastUrgentMessageTime > outageTimeout {
+		return limit
+	}
+	return min((now-p.awaitStartTime)/2, limit)
 }
 
 func (p *peer) needsConnection() bool {

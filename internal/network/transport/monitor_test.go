@@ -37,13 +37,20 @@ func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
 	})
 }
 
-func TestRepairsOfManyLinksAreLimitedAndSpareReplicaLinks(t *testing.T) {
+// startAmongSilentPeers returns node 0 of a cluster in which no other runs. Node 1 is in its replica set.
+func startAmongSilentPeers(t *testing.T, peerCount int) *testNode {
 	nodes, _ := createNodes(t, "a")
 	node := nodes[0]
-	for i := range 1000 {
+	node.options.Peers[0].Neighbors = []layout.NodeID{1}
+	for i := range peerCount {
 		node.options.Peers = append(node.options.Peers, Peer{Name: fmt.Sprint("peer", i)})
 	}
 	startNodes(t, node)
+	return node
+}
+
+func TestRepairsOfManyLinksAreLimitedAndSpareReplicaLinks(t *testing.T) {
+	node := startAmongSilentPeers(t, 1000)
 	node.options.Loop.Call(func() {
 		node.isClosed = true // no dials
 		start := node.readClock()
@@ -66,4 +73,32 @@ func TestRepairsOfManyLinksAreLimitedAndSpareReplicaLinks(t *testing.T) {
 			t.Errorf("%d repairs of the replica link, expected at least %d", replicaLink.timeoutCount, expected)
 		}
 	})
+}
+
+func TestRepairsBackOffWithTheClusterSize(t *testing.T) {
+	for _, c := range []struct {
+		name               string
+		nodeCount          int
+		to                 message.Address
+		minCount, maxCount int
+	}{
+		{"another set of a small cluster", 10, message.Address{Node: 2, Port: message.GetGroupPort(0)}, 160, 170},
+		{"the own set", 1000, message.Address{Node: 1, Port: message.ReplicationPort}, 160, 170},
+		{"another set", 1000, message.Address{Node: 2, Port: message.GetGroupPort(0)}, 13, 16},
+		{"only reports", 1000, message.Address{Node: 2, Port: message.TopologyPort}, 5, 6},
+	} {
+		node := startAmongSilentPeers(t, c.nodeCount-1)
+		node.options.Loop.Call(func() {
+			node.isClosed = true // no dials
+			p, m, start := node.peers[c.to.Node], message.Message{From: message.Address{Port: c.to.Port}, To: c.to}, node.readClock()
+			for now := start; now < start+10*time.Second; now += time.Millisecond {
+				p.recordMessage(&m, now)
+				p.recordTraffic(now)
+				node.monitorLinks(now)
+			}
+			if p.timeoutCount < c.minCount || p.timeoutCount > c.maxCount {
+				t.Errorf("%s: %d repairs in 10 s, expected %d to %d", c.name, p.timeoutCount, c.minCount, c.maxCount)
+			}
+		})
+	}
 }
