@@ -31,6 +31,11 @@ A handover that consumes it was rejected, because it needs a round trip to a mac
 A snapshot of the operator's machine would have too. The check now opens the file for writing, which makes an overlay copy it, and also compares the device and the boot ID. So a reboot between `init` and `bootstrap` needs the code as well.
 The mount's ID was rejected: it differs between two containers on one volume. A file system that is rolled back in place, without a reboot, still keeps the permit.
 
+**A second independent tester (a model) did not break this version.** It tried repeated provisioning, copied, linked and exported directories, a kept code on wiped disks, two concurrent `restore --retire`, and a resized cluster.
+18 rounds of random restarts, wipes and killed bootstraps locked out no first start. It did not try an overlay again, or a real reboot of the operator's machine.
+It got an empty cluster only when every node rebooted onto an image from before the bootstrap, with a record that was still `started` or with a kept code. Such images are a consistent copy of both databases,
+and nothing in them or in that record differs from an interrupted first start.
+
 `TestStaleDirectoryBootstrapsNoRebootedEmptyMachines` is the former expected failure, with real copies of both files.
 
 ## Transfers of earlier releases
