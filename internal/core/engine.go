@@ -46,7 +46,7 @@ type Options struct {
 	VersionGate *version.Gate
 	// Topology is nil in simulations without a metadata group.
 	Topology *TopologyOptions
-	// Recorder is nil in simulations.
+	// Recorder can be nil.
 	Recorder *trace.Recorder
 }
 

@@ -50,7 +50,7 @@ func (n *node) readUsage(runQueue *runQueueClock, idle *idleClock) trace.Usage {
 	usage := trace.Usage{
 		UserCPU: time.Duration(process.Utime.Nano()).Seconds(), SystemCPU: time.Duration(process.Stime.Nano()).Seconds(),
 		RunQueue: runQueue.threadTotal.Seconds(), CollectorCPU: collector[0].Value.Float64(), LogSync: time.Duration(n.log.appendNanoseconds.Load()).Seconds(),
-		SharedThread: convertThreadTimes(shared), OtherThreads: convertThreadTimes(others),
+		PageFaults: float64(process.Minflt + process.Majflt), SharedThread: convertThreadTimes(shared), OtherThreads: convertThreadTimes(others),
 	}
 	if idle != nil {
 		usage.MachineIdle, usage.MachineSteal = idle.readTime().Seconds(), idle.stealTotal.Seconds()

@@ -113,7 +113,9 @@ type Usage struct {
 	RunQueue float64 `json:"run_queue"`
 	// CollectorCPU advances at the end of each garbage collection.
 	CollectorCPU float64 `json:"collector_cpu"`
-	LogSync      float64 `json:"log_sync"`
+	// PageFaults is a count.
+	PageFaults float64 `json:"page_faults"`
+	LogSync    float64 `json:"log_sync"`
 	// MachineIdle and MachineSteal are means over the cores that the node may use.
 	MachineIdle  float64 `json:"machine_idle"`
 	MachineSteal float64 `json:"machine_steal"`

@@ -32,7 +32,9 @@ func SampleCheckout(customer, key []byte) CheckoutID {
 
 // Recorder collects the events of all goroutines between Start and Stop. A nil Recorder is never active.
 type Recorder struct {
-	isActive atomic.Bool
+	// ReadClock replaces time.Now, if it is set.
+	ReadClock func() time.Time
+	isActive  atomic.Bool
 	// The padding keeps the writes of events from evicting isActive.
 	_     [64]byte
 	mutex sync.Mutex
@@ -75,7 +77,13 @@ func (r *Recorder) Record(event Event) {
 	}
 }
 
-func (r *Recorder) recordNow(event Event) { r.RecordAt(time.Now(), event) }
+func (r *Recorder) recordNow(event Event) {
+	if r.ReadClock != nil {
+		r.RecordAt(r.ReadClock(), event)
+	} else {
+		r.RecordAt(time.Now(), event)
+	}
+}
 
 // RecordAt is Record for a step at a known time.
 func (r *Recorder) RecordAt(at time.Time, event Event) {

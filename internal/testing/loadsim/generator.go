@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 const (
@@ -60,6 +61,7 @@ type generator struct {
 	// lastCheckout is the request of the last answered checkout.
 	lastCheckout []byte
 	tunnel       tunnel
+	recorder     trace.Recorder
 
 	leaders  []LeaderChange
 	routedAt time.Duration
@@ -283,6 +285,8 @@ func (g *generator) receiveResponse(a *attempt) {
 	}
 	a.operation.calls = refused
 	if len(refused) == 0 {
+		a.recordStep(&g.recorder, trace.CheckoutScheduled, a.operation.scheduledAt)
+		a.recordStep(&g.recorder, trace.CheckoutCompleted, g.now)
 		g.budgets[a.Calls[0].Group].RecordAnswer(a.operation.attemptCount)
 		g.finishOperation(a.operation, answered)
 		return

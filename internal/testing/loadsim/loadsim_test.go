@@ -14,6 +14,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/tools/tracereport"
 )
 
 var (
@@ -40,6 +41,7 @@ var (
 	secondCount     = flag.Float64("seconds", 2, "the duration of each of the phases before, during and after the fault")
 	faultSeconds    = flag.Float64("fault-seconds", 0, "the duration of the fault; 0 means -seconds")
 	interval        = flag.Duration("interval", time.Second, "the time that each line of the output covers")
+	isTraced        = flag.Bool("trace", false, "print where the time of the first phase goes")
 	seed            = flag.Uint64("seed", 1, "the seed of every test")
 )
 
@@ -85,7 +87,12 @@ func TestPrediction(t *testing.T) {
 		c.Run(*rampUp / stepCount)
 	}
 	tunnelTime := c.generators[0].tunnel.cpuTime
-	phases := runSeconds(c, *secondCount)
+	var phases []Phase
+	if runFirstPhase := func() { phases = runSeconds(c, *secondCount) }; *isTraced {
+		t.Log(formatTrace(t, c, runFirstPhase))
+	} else {
+		runFirstPhase()
+	}
 	logUsage(t, c, phases[len(phases)-1])
 	t.Logf("a generator's tunnel: %.0f%%", 100*(c.generators[0].tunnel.cpuTime-tunnelTime).Seconds() / *secondCount)
 	var faulty []layout.NodeID
@@ -124,6 +131,31 @@ func TestPrediction(t *testing.T) {
 		t.Logf("%v: %v", phase.Start-phases[0].Start, phase.Summarize(faulty...))
 	}
 	t.Logf("the longest lag of a follower at the end: %d KiB", c.measureMaxLagBytes()>>10)
+}
+
+func formatTrace(t *testing.T, c *Cluster, run func()) string {
+	report, err := tracereport.Format(c.Trace(run))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestTraceChangesNoResult(t *testing.T) {
+	t.Parallel()
+	var summaries [2]Summary
+	for i := range summaries {
+		c := Start(Options{Seed: *seed})
+		c.SetLoad(Load{Rate: 15_000})
+		if run := func() { summaries[i] = c.Run(time.Second).Summarize() }; i == 0 {
+			run()
+		} else if report := formatTrace(t, c, run); !strings.Contains(report, "decision: log sync") {
+			t.Errorf("the report has no path:\n%s", report)
+		}
+	}
+	if !reflect.DeepEqual(summaries[0], summaries[1]) {
+		t.Errorf("the result is %v without a trace, and %v with one", summaries[0], summaries[1])
+	}
 }
 
 // logUsage prints the least, median and greatest CPU utilization of each role's machines, in percent of one core.

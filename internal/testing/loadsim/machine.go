@@ -16,10 +16,12 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // machine keeps its log and its clock from one process to the next.
 type machine struct {
+	recorder trace.Recorder
 	*timeline
 	config.Node
 	cluster              *Cluster
@@ -68,7 +70,7 @@ func (m *machine) startProcess() {
 	p := &process{machine: m, drivers: map[message.Port]*driver{}, connections: map[layout.NodeID]*connection{}}
 	p.unacknowledgedSince = map[layout.NodeID]time.Duration{}
 	options := core.Options{
-		Layout: m.cluster.Layout, Node: m.ID,
+		Layout: m.cluster.Layout, Node: m.ID, Recorder: &m.recorder,
 		Sensors: liveness.Sensors{
 			CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
 			ReadRunQueueTime: func() time.Duration { return p.runQueueTime },

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/trace"
 )
 
 // One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
@@ -134,9 +135,11 @@ func (s *server) startRequest(a *attempt) {
 	for _, call := range a.Calls {
 		p.charge(scaleByKiB(p.costs.RequestKiB, len(call.Request)))
 	}
+	a.recordStep(&p.recorder, trace.RequestRead, s.loop.thread.now)
 	a.Timeout = gateway.DefaultTimeout
 	a.OnDone = func() {
 		p.primary.call(s.loop, func() {
+			a.recordStep(&p.recorder, trace.ResponseWritten, s.loop.thread.now)
 			s.completed = append(s.completed, a)
 			s.loop.wake()
 		})

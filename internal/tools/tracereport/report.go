@@ -49,7 +49,7 @@ func Format(traces []*trace.Trace) (string, error) {
 		c.writeCauses(table, typical, slowest)
 	}
 	c.writeQuorums(table)
-	c.writeUsage(table, "Processes, in % of a core. LOG SYNC is in % of the time, and IDLE and STEAL of the machine.", processResources)
+	c.writeUsage(table, "Processes, in % of a core. FAULTS is in 1,000 pages/s, LOG SYNC in % of the time, and IDLE and STEAL of the machine.", processResources)
 	c.writeUsage(table, "Threads, in % of the time: the one with Raft, and then the sum of the others. They wait for ANSWERS to a round, or for INPUT.", threadResources)
 	_ = table.Flush() // A strings.Builder never fails.
 	return output.String(), nil

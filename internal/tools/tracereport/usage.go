@@ -25,6 +25,7 @@ var (
 		{"user", func(u *trace.Usage) float64 { return u.UserCPU }},
 		{"system", func(u *trace.Usage) float64 { return u.SystemCPU }},
 		{"gc", func(u *trace.Usage) float64 { return u.CollectorCPU }},
+		{"faults", func(u *trace.Usage) float64 { return u.PageFaults / 100_000 }},
 		{"run queue", func(u *trace.Usage) float64 { return u.RunQueue }},
 		{"log sync", func(u *trace.Usage) float64 { return u.LogSync }},
 		{"idle", func(u *trace.Usage) float64 { return u.MachineIdle }},
@@ -86,6 +87,9 @@ func formatPercents(resources []resource, spans []usageSpan) (cells string) {
 
 // writeUsage lists the nodes of a small cluster, and otherwise percentiles of each column.
 func (c *cluster) writeUsage(table io.Writer, title string, resources []resource) {
+	if !slices.ContainsFunc(c.nodes, func(node *process) bool { return len(node.Usage) > 1 }) {
+		return
+	}
 	fmt.Fprintf(table, "\n%s\nNODE%s\n", title, formatResourceNames(resources))
 	var spans []usageSpan
 	for _, node := range c.nodes {
