@@ -78,7 +78,7 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 
 func (p *Proposer) postProposal() {
 	p.proposalCount++
-	p.outbox.Recorder.Record(trace.Event{Kind: trace.EntryProposed, Group: p.group, Number: p.proposalCount})
+	p.outbox.Recorder.Record(trace.Event{Kind: trace.EntryProposed, Group: p.group, Number: trace.AddTerm(p.term, p.proposalCount)})
 	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, p.encoder.encodeEntry(p.data)})
 	p.unapplied = append(p.unapplied, p.reads)
 	p.data, p.reads = p.data[:0], nil
@@ -128,7 +128,7 @@ func (p *Proposer) getRoundDeadline() time.Time {
 // recordApply precedes the apply of an entry of this term.
 func (p *Proposer) recordApply(entry raftlog.Entry) {
 	if recorder := p.outbox.Recorder; recorder.IsActive() && !isHistoryEntry(entry.Data) {
-		recorder.Record(trace.Event{Kind: trace.ProposalCommitted, Group: p.group, Number: p.proposalCount + 1 - uint64(len(p.unapplied))})
+		recorder.Record(trace.Event{Kind: trace.ProposalCommitted, Group: p.group, Number: trace.AddTerm(p.term, p.proposalCount+1-uint64(len(p.unapplied)))})
 		recorder.Record(trace.Event{Kind: trace.EntryApplying, Group: p.group, Number: entry.Index})
 	}
 }

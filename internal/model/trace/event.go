@@ -56,6 +56,9 @@ const (
 	LogSynced
 )
 
+// AddTerm makes the Number of a batch or a proposal, which restarts in each term, ascend across terms.
+func AddTerm(term, number uint64) uint64 { return term<<32 + number }
+
 // Event is one step. Its Kind says which fields are set.
 type Event struct {
 	// Time counts from Trace.Start.

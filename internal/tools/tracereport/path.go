@@ -122,7 +122,7 @@ func (c *cluster) addPrepare(p *path, steps series, proposed *step) bool {
 			continue
 		}
 		received := s.process.getSeries(trace.VotesReceived, s.Group, s.Peer).findCovering(s.Number)
-		if received != nil && received.Time <= proposed.Time && (votes == nil || received.Time > votes.Time) {
+		if received != nil && received.Number == s.Number && received.Time <= proposed.Time && (votes == nil || received.Time > votes.Time) {
 			queued, votes = s, received
 		}
 	}
@@ -146,7 +146,7 @@ func (c *cluster) addEntry(ends []*step, command *step, group layout.GroupID) bo
 		return false
 	}
 	delivered := leader.getSeries(trace.ProposalCommitted, group, 0).findCovering(proposed.Number)
-	if delivered == nil {
+	if delivered == nil || delivered.Number != proposed.Number {
 		return false
 	}
 	applying := leader.getSeries(trace.EntryApplying, group, 0).findFirstFrom(delivered.Time)

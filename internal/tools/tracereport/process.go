@@ -18,7 +18,7 @@ type process struct {
 	members map[layout.GroupID][]uint16
 }
 
-// seriesKey selects events whose times and numbers both ascend, at least within one term.
+// seriesKey selects events whose times and numbers both ascend.
 type seriesKey struct {
 	kind  trace.Kind
 	group layout.GroupID

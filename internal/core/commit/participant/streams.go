@@ -91,7 +91,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 }
 
 func (p *Participant) recordBatchStep(kind trace.Kind, header commit.Header) {
-	p.outbox.Recorder.Record(trace.Event{Kind: kind, Group: header.Group, Peer: uint16(p.group.ID), Number: header.Number})
+	p.outbox.Recorder.Record(trace.Event{Kind: kind, Group: header.Group, Peer: uint16(p.group.ID), Number: trace.AddTerm(header.Term, header.Number)})
 }
 
 // answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.

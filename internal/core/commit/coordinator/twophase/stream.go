@@ -148,7 +148,7 @@ func (s *Stream) SendBatch(now time.Time) {
 }
 
 func (s *Stream) recordStep(kind trace.Kind, id trace.CheckoutID, number uint64) {
-	s.options.Outbox.Recorder.Record(trace.Event{Kind: kind, CheckoutID: id, Group: s.options.Coordinator, Peer: uint16(s.group), Number: number})
+	s.options.Outbox.Recorder.Record(trace.Event{Kind: kind, CheckoutID: id, Group: s.options.Coordinator, Peer: uint16(s.group), Number: trace.AddTerm(s.options.Term, number)})
 }
 
 // MarkAnswered requires IsUnanswered.
