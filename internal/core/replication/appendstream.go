@@ -15,7 +15,7 @@ type appendStream struct {
 	term uint64
 	// The entries after acknowledgedIndex are in flight up to sentIndex, and wait up to dueIndex.
 	acknowledgedIndex, sentIndex, dueIndex uint64
-	// isCatchingUp lasts from an append of committed entries until the follower has been sent the whole log.
+	// isCatchingUp lasts from an append for which needsCatchUp holds until the follower has been sent the whole log.
 	isCatchingUp bool
 	// needsProbe asks for an append without entries, whose rejection reveals a loss.
 	needsProbe bool
@@ -45,7 +45,7 @@ func (g *raftGroup) queueAppend(member int, m *pb.Message) {
 	}
 	switch {
 	case lastIndex > s.dueIndex:
-		if s.dueIndex < g.deliveredIndex && !s.isCatchingUp {
+		if !s.isCatchingUp && g.needsCatchUp(member) {
 			s.isCatchingUp, s.creditBytes, s.creditedIndex = true, catchUpBytesPerTick, g.deliveredIndex
 		}
 		if s.dueIndex = lastIndex; !s.isCatchingUp {

@@ -43,6 +43,14 @@ type catchUpWindow struct {
 	nextGroup int
 }
 
+// needsCatchUp reports whether a follower lacks committed entries. Those in flight count if its link is slow: raft's own
+// window would fill that link for seconds, ahead of the heartbeats. The quorum's links are exempt, because admission bounds
+// their queues, and their delay is what replaces a leader that lacks bandwidth.
+func (g *raftGroup) needsCatchUp(member int) bool {
+	s := &g.peers[member].stream
+	return s.dueIndex < g.deliveredIndex || s.acknowledgedIndex < g.deliveredIndex && g.set.HasSlowLink(g.getSetMember(member))
+}
+
 // resize takes the time that an append needed for its acknowledgement, and the link's current round trip.
 func (w *catchUpWindow) resize(now time.Time, latency, roundTrip time.Duration) {
 	if w.minRoundTripAt.IsZero() || roundTrip <= w.minRoundTrip || w.sizeBytes == minWindowBytes && now.Sub(w.minRoundTripAt) > minRoundTripLifetime {

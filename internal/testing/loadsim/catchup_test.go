@@ -79,3 +79,31 @@ func TestRecoveryOutlastsLargeEntriesOnSlowLink(t *testing.T) {
 		}
 	}
 }
+
+// The follower's link carries a fraction of the live appends. Whatever follows them in its connection waits as long as they do.
+func TestHeartbeatsDoNotWaitBehindLiveAppendsToSlowFollower(t *testing.T) {
+	t.Parallel()
+	const maxQueueDelay = 250 * time.Millisecond
+	c := Start(Options{Seed: *seed})
+	c.Run(3 * time.Second)
+	c.SetLoad(Load{Rate: standardRate})
+	c.Run(500 * time.Millisecond)
+	follower := c.machines[c.Layout.Groups[0].ListRankedMembers()[1]]
+	c.SetConditions(Conditions{MbitPerSecond: 10}, follower.ID)
+	var queueDelay time.Duration
+	for range 100 {
+		c.Run(25 * time.Millisecond)
+		for _, f := range follower.ingress.flows {
+			queueDelay = max(queueDelay, f.freeAt-c.now)
+		}
+	}
+	if queueDelay > maxQueueDelay {
+		t.Errorf("a heartbeat waited for %v in the follower's link, expected at most %v", queueDelay, maxQueueDelay)
+	}
+	c.SetConditions(Conditions{}, follower.ID)
+	after := c.Run(2 * time.Second).Summarize()
+	expectSummary(t, "the time after the fault", after, after.P99 <= normalP99 && len(after.LeaderChanges) == 0)
+	if lagBytes := c.measureMaxLagBytes(); lagBytes > 256<<10 {
+		t.Errorf("a follower lags by %d bytes 2 s after its link has recovered, expected at most 256 KiB", lagBytes)
+	}
+}
