@@ -74,6 +74,9 @@ type Options struct {
 
 	// TuneRuntime adjusts the whole process's scheduler and garbage collector to the rate while the load runs.
 	TuneRuntime bool `kong:"-" json:"-"`
+	// ReservedCheckouts is the number of unanswered checkouts whose memory is touched before the start. On a virtual machine,
+	// a first touch can take longer than the generator has for a checkout.
+	ReservedCheckouts int `kong:"-" json:"-"`
 	// Progress, if set, receives a line per second.
 	Progress io.Writer `kong:"-" json:"-"`
 	// OnStart, if set, is called on its own goroutine at time zero of the timeline, after the data is loaded.

@@ -46,6 +46,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	restoreRuntime := tuneRuntime(&options)
 	defer restoreRuntime()
+	schedulers := g.newSchedulers()
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
@@ -54,7 +55,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	initialCPU, stopProgress := getCPUSeconds(), repeatEverySecond(g.newProgressPrinter())
 	initialTicks := readMachineTicks()
-	g.sendLoad(ctx)
+	g.sendLoad(ctx, schedulers)
 	stopProgress()
 	restoreRuntime()
 	result := &Result{Options: options, StartedAt: g.startedAt, Tally: newTally(), NodeTimelines: map[string]Timeline{}}

@@ -19,22 +19,35 @@ const (
 	maxClaimCount = 32
 )
 
-// sendLoad sends the whole schedule and waits for the answers.
-func (g *generator) sendLoad(ctx context.Context) {
-	defer context.AfterFunc(ctx, g.closeClients)()
+func (g *generator) newSchedulers() []*scheduler {
 	requestRate := float64(time.Second) / g.period * (1 + g.options.Replays + g.options.Reads)
 	schedulerRate := float64(ratePerScheduler)
 	if g.options.HTTP1 && g.options.Batch <= 1 {
 		schedulerRate = http1RatePerScheduler
 	}
-	schedulerCount := min(int(math.Ceil(requestRate/schedulerRate)), runtime.GOMAXPROCS(0))
-	var schedulers sync.WaitGroup
-	for range schedulerCount {
-		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(schedulerCount, maxSleepFactor))}
-		s.checkouts.initialize, s.reads.initialize = g.initializeCheckout, g.initializeRead
-		schedulers.Go(func() { s.run(ctx) })
+	schedulers := make([]*scheduler, min(int(math.Ceil(requestRate/schedulerRate)), runtime.GOMAXPROCS(0)))
+	var allocations sync.WaitGroup
+	for i := range schedulers {
+		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(len(schedulers), maxSleepFactor))}
+		s.checkouts.initialize, s.reads.initialize, schedulers[i] = g.initializeCheckout, g.initializeRead, s
+		allocations.Go(func() {
+			for range g.options.ReservedCheckouts / len(schedulers) / ringBlockSize {
+				s.checkouts.insertBlock()
+			}
+		})
 	}
-	schedulers.Wait()
+	allocations.Wait()
+	return schedulers
+}
+
+// sendLoad sends the whole schedule and waits for the answers.
+func (g *generator) sendLoad(ctx context.Context, schedulers []*scheduler) {
+	defer context.AfterFunc(ctx, g.closeClients)()
+	var runs sync.WaitGroup
+	for _, s := range schedulers {
+		runs.Go(func() { s.run(ctx) })
+	}
+	runs.Wait()
 	// A checkout starts its refund before it ends, so the counters are read in this order.
 	for g.countInFlight() > 0 || g.tasksInFlight.Load() > 0 {
 		time.Sleep(5 * time.Millisecond)

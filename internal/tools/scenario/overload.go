@@ -83,6 +83,7 @@ func runOverload(r *runner) (err error) {
 	excess := r.newExcessOptions(max(1, (overloadFactor-normalLoadShare)*capacity), overloadDuration)
 	// Reads cannot be batched, so they stay at the rate that belongs to the capacity.
 	excess.Reads /= overloadFactor
+	excess.ReservedCheckouts = int(excess.Rate * (overloadRetryTimeout + maxWait*time.Millisecond).Seconds())
 	r.narrate("offering %.0f checkouts/s for %v, with retries", overloadFactor*capacity, overloadDuration)
 	c := r.newSingleAttemptClient(10*time.Second, r.ListNodes()...)
 	stopProbing := r.startProbing(func(index int) bool {
@@ -98,7 +99,11 @@ func runOverload(r *runner) (err error) {
 	refusals := stopProbing().summarize(func(s sample) bool { return s.hasFailed })
 	startedAt := result.StartedAt.Sub(r.startedAt)
 	endedAt, observedUntil := startedAt+overloadDuration, startedAt+overloadDuration+maxRecovery+2*time.Second
-	r.narrate("the overload has ended")
+	var commitCounts []int64
+	for _, point := range result.Timeline {
+		commitCounts = append(commitCounts, point.Committed)
+	}
+	r.narrate("the overload has ended; its commits in each second: %d", commitCounts)
 	r.sleep(observedUntil - r.getElapsed())
 	residentBytes, err := r.GetPeakResidentBytes()
 	if err = errors.Join(err, r.acceptLoad(result), normal.stop()); err != nil {
