@@ -5,7 +5,6 @@
 package retrybudget
 
 import (
-	"container/heap"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,7 +54,7 @@ type Budget[T Call] struct {
 
 	mutex sync.Mutex
 	// delayed is ordered by the end of the backoff, and due by the call's deadline.
-	delayed, due callHeap[T]
+	delayed, due callQueue[T]
 	credit       int64
 	// progressUntil is progressTimeout after the last tick that had an answer.
 	progressUntil time.Duration
@@ -112,7 +111,8 @@ func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
 	if now < b.progressUntil {
 		failure.AttemptCount = 1
 	}
-	b.delayed.addCall(call, min(now+failure.getBackoff(), call.GetDeadline()))
+	deadline := call.GetDeadline()
+	b.delayed.addCall(queuedCall[T]{call: call, key: min(now+failure.getBackoff(), deadline), deadline: deadline})
 	b.hasCalls.Store(true)
 	return true
 }
@@ -139,46 +139,24 @@ func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool)
 	b.arrivals.advance(now)
 	sharedCredit := max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1)
 	b.credit = min(b.credit+earnedCredit+min(sharedCredit, b.arrivals.getTickCredit()), maxCredit)
-	for len(b.delayed) > 0 && (b.delayed[0].key <= now || isClosed) {
-		call := b.delayed.popFirst()
-		b.due.addCall(call, call.GetDeadline())
+	for !b.delayed.isEmpty() && (b.delayed.peekFirst().key <= now || isClosed) {
+		queued := b.delayed.popFirst()
+		queued.key = queued.deadline
+		b.due.addCall(queued)
 	}
-	for len(b.due) > 0 {
-		if oldest := b.due[0]; now >= oldest.key || oldest.call.IsCancelled() {
-			ended = append(ended, b.due.popFirst())
+	for !b.due.isEmpty() {
+		if oldest := b.due.peekFirst(); now >= oldest.deadline || oldest.call.IsCancelled() {
+			ended = append(ended, b.due.popFirst().call)
 		} else if b.credit >= retryCost {
 			b.credit -= retryCost
-			retried = append(retried, b.due.popFirst())
+			retried = append(retried, b.due.popFirst().call)
 		} else {
 			break
 		}
 	}
-	if len(b.delayed)+len(b.due) == 0 {
+	if b.delayed.isEmpty() && b.due.isEmpty() {
 		b.credit, b.arrivals = 0, arrivalRate{}
 		b.hasCalls.Store(false)
 	}
 	return retried, ended
-}
-
-// callHeap implements heap.Interface. It holds the keys itself, because reading each from its call is a cache miss.
-type callHeap[T any] []heapEntry[T]
-
-type heapEntry[T any] struct {
-	key  time.Duration
-	call T
-}
-
-func (h callHeap[T]) Len() int           { return len(h) }
-func (h callHeap[T]) Less(i, j int) bool { return h[i].key < h[j].key }
-func (h callHeap[T]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *callHeap[T]) Push(entry any)    { *h = append(*h, entry.(heapEntry[T])) } //nolint:errcheck // The heap holds one type.
-func (h *callHeap[T]) popFirst() T       { return heap.Pop(h).(T) }                //nolint:errcheck // The heap holds one type.
-
-func (h *callHeap[T]) addCall(call T, key time.Duration) { heap.Push(h, heapEntry[T]{key, call}) }
-
-func (h *callHeap[T]) Pop() any {
-	last := len(*h) - 1
-	call := (*h)[last].call
-	(*h)[last], *h = heapEntry[T]{}, (*h)[:last]
-	return call
 }
