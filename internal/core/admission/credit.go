@@ -36,8 +36,8 @@ type Credit struct {
 	skipUntil time.Time
 	// intakeWork is what the answers allow beyond minFloodWork.
 	intakeWork Work
-	// answered has the time constant serviceTime, and is the first limit.
-	answered recentWork
+	// answered has the time constant serviceTime, and is the first limit. A stall empties it, but not longAnswered.
+	answered, longAnswered recentWork
 	// usedWork is maxPendingWork less the work that may still be sent.
 	usedWork atomic.Int64
 }
@@ -72,8 +72,9 @@ func (c *Credit) Take(work Work) {
 func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered bool) {
 	c.pendingWork -= work
 	if isAnswered {
-		c.answered.advance(now, serviceTime)
+		c.advanceAnswered(now)
 		c.answered.add(work)
+		c.longAnswered.add(work)
 		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
 	}
 	if c.isFeedback(now, age) {
@@ -83,6 +84,11 @@ func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered 
 		c.limitedUntil, c.isBinding = now.Add(overloadMemory), false
 	}
 	c.publishState()
+}
+
+func (c *Credit) advanceAnswered(now time.Time) {
+	c.answered.advance(now, serviceTime)
+	c.longAnswered.advance(now, demandTimeConstant)
 }
 
 // isFeedback reports whether a request of that age was sent under the current limit.
@@ -108,8 +114,9 @@ func (c *Credit) adjustLimit(work Work, age time.Duration, isAnswered bool) {
 // isRefusal means that a leader has shed a request, and so has room for the pending ones.
 func (c *Credit) Limit(now time.Time, isRefusal bool) (isNew bool) {
 	if isNew = c.limit == 0; isNew {
-		c.answered.advance(now, serviceTime)
-		c.limit, c.limitedAt, c.isIneffective = max(c.answered.get(), minCredit), now, false
+		c.advanceAnswered(now)
+		usualWork := c.longAnswered.get() / Work(demandTimeConstant/serviceTime)
+		c.limit, c.limitedAt, c.isIneffective = max(c.answered.get(), usualWork, minCredit), now, false
 		if isRefusal {
 			c.limit = max(c.limit, min(c.pendingWork, minWindow))
 		}

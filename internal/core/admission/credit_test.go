@@ -91,3 +91,18 @@ func TestLimitWithoutTimelyAnswersEnds(t *testing.T) {
 		t.Errorf("the limit is %d, expected none", credit.limit)
 	}
 }
+
+func TestFirstLimitAfterShortStallAllowsMostOfUsualRate(t *testing.T) {
+	const workPerMillisecond = 10 << 10
+	var credit Credit
+	now := time.Unix(1000, 0)
+	for range 3000 {
+		now = now.Add(time.Millisecond)
+		credit.Take(workPerMillisecond)
+		credit.Return(now, workPerMillisecond, time.Millisecond, true)
+	}
+	credit.Limit(now.Add(400*time.Millisecond), true)
+	if usualWork := workPerMillisecond * Work(serviceTime.Milliseconds()); credit.limit < usualWork/2 || credit.limit > usualWork {
+		t.Errorf("the limit is %d, expected 50 to 100%% of %d", credit.limit, usualWork)
+	}
+}

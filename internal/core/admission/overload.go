@@ -11,14 +11,25 @@ const (
 	idleFactor = 2
 	// overloadMemory is the longest that limits stay in force after the last shed request. It exceeds a client's wait for its retry.
 	overloadMemory = 2 * time.Second
+	// demandTimeConstant is long enough for the arrivals that a stall has delayed to cancel their earlier absence.
+	demandTimeConstant = 2 * ClientTimeout
+	// minSurgePercent of the usual demand takes a threefold overload as long as overloadIntervalCount intervals.
+	minSurgePercent = 125
 )
 
 // overloadDetector tells the two causes of a queue apart. After a failover the queue shrinks, and its requests must wait.
 // Under overload it grows although work completes, and the excess must be shed. An interval ends only with a completion,
 // so a stall of any length is a single interval.
+//
+// Near capacity the queue also grows after a stall, while the node reads its sockets and its window reopens. So the demand
+// must have risen too. If the capacity falls instead, the clients' retries raise it, or requests expire in the queue
+// (journal/bugs/overload/stall-at-peak-became-overload.md).
 type overloadDetector struct {
 	intervalStart              time.Time
 	arrivedWork, completedWork Work
+	// usualDemand is the value of demand when the queue was last short.
+	demand      recentWork
+	usualDemand Work
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	growingCount    int
 	overloadedUntil time.Time
@@ -60,7 +71,12 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	if elapsed >= ClientTimeout {
 		d.retriesEndAt = now.Add(2 * ClientTimeout)
 	}
-	if d.growingCount >= overloadIntervalCount && !now.Before(d.retriesEndAt) && expectedWait > overloadFactor*queueTime {
+	d.demand.advance(now, demandTimeConstant)
+	if d.demand.add(d.arrivedWork); queuedWork <= minWindow {
+		d.usualDemand = d.demand.get()
+	}
+	isSurge := 100*d.demand.get() > minSurgePercent*d.usualDemand
+	if d.growingCount >= overloadIntervalCount && isSurge && !now.Before(d.retriesEndAt) && expectedWait > overloadFactor*queueTime {
 		d.markOverloaded(now)
 	}
 	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0

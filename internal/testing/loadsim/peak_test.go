@@ -53,3 +53,25 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 		})
 	}
 }
+
+// These nodes commit about 125,000 checkouts/s. After a stall their queues still grow for a while, as in an overload.
+func TestShortStallAtPeakShedsNothing(t *testing.T) {
+	const rate, stallDuration = 110_000, 220 * time.Millisecond
+	for _, role := range []string{config.RoleOrder, config.RolePayment} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			costs := NewMeasuredVMCosts()
+			costs.SpeedRatio = 0
+			c := Start(Options{Seed: *seed, CoreCount: 2, Costs: costs, HasPipelinedRounds: true})
+			c.SetLoad(Load{Rate: rate / 2, IsBench: true, HasRetryBudget: true})
+			c.Run(500 * time.Millisecond)
+			c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
+			c.Run(1500 * time.Millisecond)
+			c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(role)...)
+			c.Run(stallDuration)
+			c.SetConditions(Conditions{}, c.SelectNodes(role)...)
+			after := c.Run(1200 * time.Millisecond).Summarize()
+			expectSummary(t, "the next second", after, after.ShedCount == 0 && after.Max < AttemptTimeout && after.CommitRate > rate)
+		})
+	}
+}

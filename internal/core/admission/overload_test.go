@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// leaderModel feeds a detector one interval at a time. Work is in percent of the usual arrivals of an interval.
+type leaderModel struct {
+	overloadDetector
+	now        time.Time
+	queuedWork Work
+}
+
+const modelInterval = serviceTime / 2
+
+func newBusyLeaderModel() *leaderModel {
+	m := &leaderModel{now: time.Unix(1000, 0)}
+	for range 100 {
+		m.runInterval(100, 100)
+	}
+	return m
+}
+
+func (m *leaderModel) runInterval(arrivedPercent, completedPercent Work) (isOverloaded bool) {
+	const workPerPercent = 4 << 10
+	m.now = m.now.Add(modelInterval)
+	m.arrivedWork += arrivedPercent * workPerPercent
+	m.queuedWork += (arrivedPercent - completedPercent) * workPerPercent
+	m.observe(m.now, serviceTime, completedPercent*workPerPercent, m.queuedWork)
+	return m.isOverloaded(m.now)
+}
+
+// A pause of 200 ms leaves its arrivals in the sockets. Completions resume slowly while the node reads them.
+func TestBacklogOfShortPauseIsNoOverload(t *testing.T) {
+	m := newBusyLeaderModel()
+	m.now = m.now.Add(4 * modelInterval)
+	for index, completedPercent := range []Work{40, 60, 70, 80} {
+		if m.runInterval(200, completedPercent) {
+			t.Fatalf("interval %d after the pause counts as an overload", index)
+		}
+	}
+}
+
+func TestThreefoldDemandIsOverloadWithin250Milliseconds(t *testing.T) {
+	m := newBusyLeaderModel()
+	for range 250 * time.Millisecond / modelInterval {
+		if m.runInterval(300, 100) {
+			return
+		}
+	}
+	t.Errorf("a queue of %d is no overload", m.queuedWork)
+}
