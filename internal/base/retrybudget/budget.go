@@ -16,6 +16,9 @@ const (
 	// An answer to a first attempt allows a quarter of a retry. An answer to a retry allows a whole one, so that a backlog
 	// also drains without new calls.
 	firstAnswerCredit, retryCost = 1, 4
+	// A shed first attempt takes back the credit of shedPenalty/firstAnswerCredit answers. Otherwise retries displace new calls until a
+	// third of all attempts is shed, however slight the overload (journal/bugs/overload/stall-at-peak-became-overload.md).
+	shedPenalty = 4 * retryCost
 	// Each tick adds tickCredit, whatever the answers: 1,600 retries per second.
 	tickCredit = int64(1600 * retryCost * TickInterval / time.Second)
 	// Beyond maxFundedCount Budgets with calls, they share that credit. A large cluster's would otherwise exceed its capacity.
@@ -56,6 +59,8 @@ type Budget[T Call] struct {
 	// delayed is ordered by the end of the backoff, and due by the call's deadline.
 	delayed, due callQueue[T]
 	credit       int64
+	// penalty is from the shed calls since the last tick.
+	penalty int64
 	// progressUntil is progressTimeout after the last tick that had an answer.
 	progressUntil time.Duration
 	isClosed      bool
@@ -107,6 +112,9 @@ func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
 	}
 	if b.arrivals.advance(now); !failure.HasWaited {
 		b.arrivals.count++
+		if failure.IsShed {
+			b.penalty += shedPenalty
+		}
 	}
 	if now < b.progressUntil {
 		failure.AttemptCount = 1
@@ -136,6 +144,7 @@ func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool)
 	if earnedCredit > 0 {
 		b.progressUntil = now + progressTimeout
 	}
+	earnedCredit, b.penalty = max(earnedCredit-b.penalty, 0), 0
 	b.arrivals.advance(now)
 	sharedCredit := max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1)
 	b.credit = min(b.credit+earnedCredit+min(sharedCredit, b.arrivals.getTickCredit()), maxCredit)

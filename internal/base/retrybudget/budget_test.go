@@ -73,3 +73,30 @@ func TestLastingBacklogIsRetriedAtTheRateOfItsArrivals(t *testing.T) {
 		}
 	}
 }
+
+// The server admits 1% less than the new calls, and sheds first attempts and retries alike.
+func TestRetriesDisplaceFewNewCallsInSlightOverload(t *testing.T) {
+	const newCountPerTick, capacityPerTick, tickCount = 2000, 1980, 300
+	var budget Budget[testCall]
+	for range 50 * newCountPerTick {
+		budget.Add(0, testCall(time.Hour), Failure{AttemptCount: 1})
+	}
+	shedCount := 0
+	for tick := range tickCount {
+		now := time.Second + time.Duration(tick)*TickInterval
+		retried, _ := budget.TakeCalls(now, 1, false)
+		for attemptCount, count := range []int{1: newCountPerTick, 2: len(retried)} {
+			answeredCount := count * capacityPerTick / (newCountPerTick + len(retried))
+			for range answeredCount {
+				budget.RecordAnswer(attemptCount)
+			}
+			for range count - answeredCount {
+				budget.Add(now, testCall(time.Hour), Failure{AttemptCount: attemptCount, IsShed: true, HasWaited: attemptCount > 1})
+				shedCount++
+			}
+		}
+	}
+	if percent := 100 * shedCount / (tickCount * newCountPerTick); percent > 10 {
+		t.Errorf("%d attempts were shed per 100 new calls, expected at most 10", percent)
+	}
+}
