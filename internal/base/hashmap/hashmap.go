@@ -106,6 +106,7 @@ func (m *Map[V]) Remove(hash uint64, value *V) bool {
 func (m *Map[V]) resize(slotCount int) {
 	old := m.slots
 	m.slots, m.count = make([]slot[V], slotCount), 0
+	clear(m.slots) // A read of a new page would map the zero page, whose replacement interrupts all threads.
 	for _, s := range old {
 		if s.value != nil {
 			m.Add(s.hash, s.value)

@@ -39,6 +39,7 @@ func (p *Pool[T]) Take() (object *T, index uint32) {
 	}
 	if block == len(p.blocks) {
 		p.blocks, p.usedMasks = append(p.blocks, make([]T, blockSize)), append(p.usedMasks, 0)
+		clear(p.blocks[block]) // A read of a new page would map the zero page, whose replacement interrupts all threads.
 	}
 	bit := bits.TrailingZeros64(^p.usedMasks[block]) % blockSize
 	p.usedMasks[block] |= 1 << bit

@@ -104,3 +104,12 @@ func CollapseProgram(mayContinue Gate) {
 		previous = r
 	}
 }
+
+// PopulateValue makes the pages of a new heap object resident. Go code usually reads an object before it writes it, for a nil check.
+// That maps the shared zero page, whose replacement then interrupts every running thread of the process.
+func PopulateValue[T any](value *T) {
+	address := uintptr(unsafe.Pointer(value))
+	offset := address % uintptr(unix.Getpagesize())
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address-offset, offset+unsafe.Sizeof(*value), unix.MADV_POPULATE_WRITE) // An error costs only speed.
+	runtime.KeepAlive(value)
+}

@@ -30,3 +30,25 @@ func TestRingReusesOnlyFinishedRequestsAndStaysSmall(t *testing.T) {
 		t.Errorf("the ring has %d slots for about %d requests in flight", size, inFlightCount)
 	}
 }
+
+// One group's calls can wait for seconds in a retry budget, while those of the others are answered at once.
+func TestRingMemoryFollowsRequestsInFlightAndNotLongestWait(t *testing.T) {
+	const stepCount, burstCount, burstInterval = 400_000, 16, 256
+	type request struct {
+		isInFlight *atomic.Bool
+		isUsed     bool
+	}
+	r := ring[request]{initialize: func(r *request, isInFlight *atomic.Bool) { r.isInFlight = isInFlight }}
+	for step := range stepCount {
+		taken := r.takeRequest()
+		if taken.isUsed {
+			t.Fatalf("step %d took a request in flight", step)
+		}
+		if taken.isUsed = step%burstInterval < burstCount; !taken.isUsed {
+			taken.isInFlight.Store(false)
+		}
+	}
+	if size, inFlightCount := len(r.blocks)*ringBlockSize, stepCount/burstInterval*burstCount; size > 4*inFlightCount {
+		t.Errorf("the ring has %d slots for %d requests in flight", size, inFlightCount)
+	}
+}
