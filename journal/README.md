@@ -375,8 +375,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
-- [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
+- [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
 
 ### bugs/recovery
