@@ -21,7 +21,10 @@ const (
 )
 
 // follower is an actor for whose work nobody waits while it is following.
-type follower interface{ IsFollowing() bool }
+type follower interface {
+	IsFollowing() bool
+	replication.BurstPredictor
+}
 
 // driver runs one actor in a Loop.
 type driver struct {
@@ -119,6 +122,9 @@ func (d *driver) runActor(start time.Time) time.Time {
 	if d.follower != nil && d.follower.IsFollowing() != d.isFollowing {
 		d.isFollowing = !d.isFollowing
 		d.loop.SetBackground(d.isFollowing)
+	}
+	if d.follower != nil && d.follower.ExpectsBurst() {
+		d.loop.AnnounceBurst()
 	}
 	if hadBacklog || d.receivedCount < len(d.batch) {
 		d.loop.Wake()

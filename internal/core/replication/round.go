@@ -15,6 +15,18 @@ type BatchingMachine interface {
 	CountHeldBytes() int
 }
 
+// BurstPredictor is a StateMachine that starts work of its own.
+type BurstPredictor interface {
+	// ExpectsBurst reports whether that work is about to need a thread.
+	ExpectsBurst() bool
+}
+
+// ExpectsBurst is that of a BurstPredictor, or false.
+func (r *Replica) ExpectsBurst() bool {
+	predictor, isPredictor := r.machine.(BurstPredictor)
+	return isPredictor && predictor.ExpectsBurst()
+}
+
 // IsFollowing reports whether the replica only applies entries, for which no request waits.
 func (r *Replica) IsFollowing() bool { return r.electedTerm == 0 }
 

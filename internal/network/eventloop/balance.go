@@ -32,6 +32,9 @@ func (s *Scheduler) balanceLoad(now time.Time) {
 	for index, l := range s.loops {
 		busyTime := l.GetBusyTime()
 		b.percents, b.busyTimes[index] = append(b.percents, min(int(100*(busyTime-b.busyTimes[index])/elapsed), 100)), busyTime
+		if l.expectsBurst.Swap(false) {
+			b.percents[index] = 100
+		}
 	}
 	s.changePlacement(func(planner *placement.Planner) {
 		for index, l := range s.loops {

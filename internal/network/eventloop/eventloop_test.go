@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 func TestMain(m *testing.M) {
@@ -351,5 +352,25 @@ func TestRoundTimeoutIsShorterOutsideSharedThread(t *testing.T) {
 		if l.runPending(); l.roundDeadline.Sub(l.roundStart) != expected {
 			t.Errorf("a round on thread %d lasts %v, expected %v", index, l.roundDeadline.Sub(l.roundStart), expected)
 		}
+	}
+}
+
+func TestAnnouncedBurstGivesIdleLoopThreadOnlyWhileItLasts(t *testing.T) {
+	s, err := NewScheduler(2)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, s.Stop()) }()
+	l, err := s.AddLoop()
+	requireNoError(t, err)
+	now := time.Now()
+	l.AnnounceBurst()
+	if s.balanceLoad(now); l.target.Load().isShared() {
+		t.Error("the loop stayed on the shared thread after AnnounceBurst")
+	}
+	for range 40 {
+		now = now.Add(placement.Window)
+		s.balanceLoad(now)
+	}
+	if !l.target.Load().isShared() {
+		t.Error("the loop has not returned to the shared thread after 40 idle windows")
 	}
 }

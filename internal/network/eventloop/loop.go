@@ -54,6 +54,8 @@ type Loop struct {
 	isInRound atomic.Bool
 	// isBackground is set by SetBackground.
 	isBackground atomic.Bool
+	// expectsBurst is set by AnnounceBurst, until the load window ends.
+	expectsBurst atomic.Bool
 	busyTime     atomic.Int64
 	mutex        sync.Mutex
 	posted       []func()
@@ -81,6 +83,9 @@ func (l *Loop) AddBatcher(batcher message.Batcher) { l.batchers = append(l.batch
 // SetBackground says whether nobody waits for the Loop's work. Its flushers then run after those of the other Loops and
 // their writes, and should return after BackgroundSlice. It starts no rounds.
 func (l *Loop) SetBackground(isBackground bool) { l.isBackground.Store(isBackground) }
+
+// AnnounceBurst makes the Loop count as fully loaded in the current window, so that it leaves a shared thread before it fills it.
+func (l *Loop) AnnounceBurst() { l.expectsBurst.Store(true) }
 
 func (l *Loop) hasRounds() bool { return len(l.batchers) > 0 && !l.isBackground.Load() }
 

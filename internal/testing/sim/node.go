@@ -194,6 +194,11 @@ func (n *Node) GetStatus(group layout.GroupID) control.GroupStatus {
 	return n.Process.replicas[group].GetStatus(n.readClock())
 }
 
+// ExpectsBurst requires that the node runs group.
+func (n *Node) ExpectsBurst(group layout.GroupID) bool {
+	return n.Process.replicas[group].ExpectsBurst()
+}
+
 func (p *process) isRunning() bool { return p.Process == p }
 
 // findDriverIndex returns port, except that message.TopologyPort follows the last group's.

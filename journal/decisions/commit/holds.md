@@ -69,7 +69,16 @@ a window that waits for the round trip kept the leader's shared thread 65 to 85%
 | **Even starts, at a rate that grows with the square of the delay** | 39 to 62 ms for 0.2 s in two runs and 96 in one, and 17 to 40 otherwise |
 
 The pacing made 122 of 8,000 expiries late over simulated links of 30 ms, so the window now grows by 384 per 100 ms. The final version has no run on a quiet machine:
-with 1% steal time none was late and the worst second had 86 ms, as did others without expiries; with 21 and 37%, over half were late. **A p99 of 50 ms in that second is not shown.**
+with 1% steal time none was late and the worst second had 86 ms, as did others without expiries; with 21 and 37%, over half were late.
+
+That version still missed. A trace showed one interval of 100 ms with a p50 of 31 ms, in which the leader used one core and the checkouts waited for rounds: the paced rate rose slowly through
+the loads at which one thread no longer overlaps its rounds and is not yet split. Any pacing must cross that range, and a step had failed before. **The leader knows of a burst before it costs anything,** from a page of 384 due holds.
+It now tells the planner of threads, which counts that loop as fully loaded.
+
+| 16 cores of a shared machine, data in memory, no steal time | Worst p99 of a second, ms |
+|---|---|
+| Before | 47, 47, 60; 42, 40, 61 |
+| **With the announcement,** between those two series | 22, 17, 19 |
 
 ### The customer's row
 

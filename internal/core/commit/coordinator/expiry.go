@@ -206,6 +206,12 @@ func getExpiryLimits(lateMilliseconds int64) (window int, spacing time.Duration)
 	return int(min(minExpiryWindow*(1+10*lateness), maxExpiryWindow)), time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
 }
 
+// ExpectsBurst implements replication.BurstPredictor. The rate of expiries would otherwise rise slowly through the loads
+// at which a node's loops still share one thread and its rounds, which triples the latency of checkouts.
+func (c *Coordinator) ExpectsBurst() bool {
+	return c.leader != nil && len(c.leader.expirer.queued) >= minExpiryWindow && c.leader.mayExpireHolds()
+}
+
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
 func (l *leader) mayExpireHolds() bool {
 	return l.getRefusal() == schema.OK && l.getWriteRefusal() == schema.OK && l.areSalesVerified

@@ -112,7 +112,12 @@ func TestExpiriesOfBurstAreOnTimeOverSlowLinks(t *testing.T) {
 			}
 		}
 		s.LinkDelay = 30 * time.Millisecond
-		s.RunFor(5 * time.Second)
+		var announcements []bool
+		for range 500 {
+			announcements = append(announcements, s.GetLeader(sim.OrderGroup).ExpectsBurst(sim.OrderGroup))
+			s.RunFor(10 * time.Millisecond)
+		}
+		sim.RequireEqual("ExpectsBurst before, during and after", [3]bool{announcements[0], slices.Contains(announcements, true), announcements[499]}, [3]bool{false, true, false})
 		status := s.GetLeader(sim.OrderGroup).GetStatus(sim.OrderGroup)
 		sim.RequireEqual("the numbers of expiries and late ones", [2]uint64{status.ExpiredHolds, status.LateExpiries}, [2]uint64{holdCount, 0})
 	})
