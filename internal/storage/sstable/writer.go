@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A lookup reads and checks one block. Records are compressed, which needs larger ones.
+	// A lookup reads and checks one block. Records compress better in larger ones.
 	recordBlockSize  = 8 << 10
 	mutableBlockSize = 2 << 10
+	// A mutable block that stays larger than maxCompressedPercent is not worth a decompression in each lookup.
+	maxCompressedPercent = 67
 
 	// Record keys that differ before their last sequenceSize bytes, and within their first maxSequenceStart, belong to
 	// different sequences. Each sequence gets its own KeyRange, so that the ranges of successive files hardly overlap.
@@ -162,15 +164,15 @@ func (w *Writer) writeWithChecksum(data []byte) {
 }
 
 func (w *Writer) encodeBlock() []byte {
-	switch w.kind {
-	case state.IndexKind:
+	if w.kind == state.IndexKind {
 		return w.takeEntryBlock()
-	case state.RecordKind:
-		w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], w.block.finishBlock())
-		return append(w.compressed, s2Compression)
-	default:
-		return append(w.block.finishBlock(), noCompression)
 	}
+	block := w.block.finishBlock()
+	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], block)
+	if w.kind == state.MutableKind && 100*len(w.compressed) > maxCompressedPercent*len(block) {
+		return append(block, noCompression)
+	}
+	return append(w.compressed, s2Compression)
 }
 
 func (w *Writer) finishBlock() {

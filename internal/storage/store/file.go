@@ -16,6 +16,8 @@ const (
 	fileSuffix = ".sst"
 	// maxPrefetchedTableSize is what prefetchMutableTables reads in the time of an election.
 	maxPrefetchedTableSize = 64 << 20
+	// minRowWeight is about an account's uncompressed size. A replay's cost follows the rows, however well they compress.
+	minRowWeight = 24
 )
 
 // logSpan relates a file to the log. The file has the writes of the entries after baseIndex, up to lastIndex.
@@ -117,7 +119,11 @@ func (t *tree) isWorthCaching(table state.Table) bool {
 }
 
 func (c *contents) isLarge(table state.Table) bool {
-	return sumFileSizes(c.files[table]) > maxPrefetchedTableSize
+	var weight int64
+	for _, f := range c.files[table] {
+		weight += max(f.Size, f.RowCount*minRowWeight)
+	}
+	return weight > maxPrefetchedTableSize
 }
 
 // loadFilter leaves room in the budget for smaller files, of which there are more. The filters of replaced, which are
