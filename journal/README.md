@@ -120,6 +120,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Every follower applies the log](decisions/storage/followers-apply.md)
 - [Storage format version 2](decisions/storage/format-2.md)
 - [Storage format version 3](decisions/storage/format-3.md)
+- [The heap's room for garbage](decisions/storage/heap-room.md)
 - [Huge pages for the stores](decisions/storage/huge-pages.md)
 - [Key lookups as orders accumulate](decisions/storage/key-lookups.md)
 - [Removing obsolete files in steps](decisions/storage/paced-removal.md)

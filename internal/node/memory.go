@@ -26,13 +26,10 @@ const (
 	minGrowthPercent      = 33
 	memoryCheckInterval   = time.Second
 	rowCacheCheckInterval = 250 * time.Millisecond
-	// A small heap grows to minHeapGoal between collections, by at most maxGCPercent. A step in load would otherwise keep
-	// the collector running, and a heap with a full retained log is larger anyway.
-	minHeapGoal, maxGCPercent = 192 << 20, 400
-	// A cycle delays requests for as long as it scans. A heap that fills quickly grows until it scans maxScannedBytes per sample.
-	maxScannedBytes, maxGrowthBytes = 16 << 20, 600 << 20
-	// maxGrowthStepBytes spreads the first touches of pages, which can take 15 µs each in a virtual machine.
-	maxGrowthStepBytes = 48 << 20
+	// residentMarginDivisor keeps 95 MiB of maxResidentLimit from the heap.
+	residentMarginDivisor = 20
+	// heapLimitChangeDivisor saves calls that stop the world.
+	heapLimitChangeDivisor = 64
 )
 
 // getResidentLimit returns the process's budget in bytes. getContainerLimit fails outside a cgroup with a memory limit.
@@ -57,18 +54,24 @@ func limitMemory(ctx context.Context, prefault *prefaultState) error {
 	}
 	residentLimit := getResidentLimit(memlimit.FromCgroup)
 	var pacer gcPacer
+	isPacing := os.Getenv("GOGC") == ""
+	if isPacing {
+		pacer.followCycles(ctx)
+	}
+	var heapLimit int64
 	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
-		pacer.heapLimit = computeHeapLimit(residentBytes, residentLimit)
-		debug.SetMemoryLimit(pacer.heapLimit)
-		if os.Getenv("GOGC") != "" {
+		// Between two samples the stores grow too.
+		limit := computeHeapLimit(residentBytes+residentLimit/residentMarginDivisor, residentLimit)
+		if heapLimit == 0 || max(limit-heapLimit, heapLimit-limit) > heapLimit/heapLimitChangeDivisor {
+			heapLimit = limit
+			debug.SetMemoryLimit(heapLimit)
+		}
+		if !isPacing {
 			return
 		}
-		pacer.isPrefaulting = prefault.isStarted.Load() && pacer.heapLimit >= 2*minHeapGoal
-		liveBytes, scannableBytes, allocatedBytes := readHeapBytes()
-		recentBytes := allocatedBytes - pacer.allocatedBytes
-		debug.SetGCPercent(pacer.computeGCPercent(liveBytes, scannableBytes, allocatedBytes))
-		if pacer.isPrefaulting {
-			pacer.allocatedBytes += prefaultHeap(func() bool { return !prefault.isPaused.Load() && ctx.Err() == nil }, recentBytes)
+		isPrefaulting := prefault.isStarted.Load() && heapLimit >= 2*minHeapGoal
+		if recentBytes := pacer.takeSample(heapLimit, isPrefaulting); isPrefaulting {
+			pacer.ignoreAllocation(prefaultHeap(func() bool { return !prefault.isPaused.Load() && ctx.Err() == nil }, recentBytes))
 		}
 	})
 	if err != nil {
@@ -78,7 +81,7 @@ func limitMemory(ctx context.Context, prefault *prefaultState) error {
 }
 
 // limitRowCaches passes resize the bytes by which the row caches may grow, or must shrink, to keep the process below
-// the limit at which the kernel kills it, until ctx ends.
+// maxResidentLimit and the limit at which the kernel kills it, until ctx ends.
 func limitRowCaches(ctx context.Context, getKernelLimit memlimit.Provider, resize func(freeBytes int64)) error {
 	kernelLimit, err := getKernelLimit()
 	if err != nil {
@@ -87,7 +90,9 @@ func limitRowCaches(ctx context.Context, getKernelLimit memlimit.Provider, resiz
 	return watchResidentMemory(ctx, rowCacheCheckInterval, func(residentBytes int64) {
 		storeBytes, requiredHeapBytes := measureMemory(residentBytes)
 		// The log and the API's buffers are as large in a small container, and fill between two checks.
-		resize(int64(min(kernelLimit, math.MaxInt64)/100*containerPercent) - storeBytes - max(requiredHeapBytes, minHeapLimit))
+		kernelRoom := int64(min(kernelLimit, math.MaxInt64)/100*containerPercent) - max(requiredHeapBytes, minHeapLimit)
+		// A backlog may exceed maxResidentLimit, because smaller caches would prolong it.
+		resize(min(kernelRoom, maxResidentLimit-minHeapLimit) - storeBytes)
 	})
 }
 
@@ -111,35 +116,6 @@ func watchResidentMemory(ctx context.Context, interval time.Duration, visit func
 			return nil
 		}
 	}
-}
-
-// gcPacer takes one sample per memoryCheckInterval.
-type gcPacer struct {
-	heapLimit, allocatedBytes int64
-	// growthBytes is the room that the recent peak of allocations needs.
-	growthBytes int64
-	// isPrefaulting lifts maxGCPercent from the growth to minHeapGoal.
-	isPrefaulting bool
-}
-
-func readHeapBytes() (liveBytes, scannableBytes, allocatedBytes int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
-}
-
-// computeGCPercent lowers the room slowly, because the runtime releases unused pages.
-func (p *gcPacer) computeGCPercent(liveBytes, scannableBytes, allocatedBytes int64) int {
-	neededBytes := (allocatedBytes - p.allocatedBytes) * scannableBytes / maxScannedBytes
-	// A heap at its limit would let the stores' growth between two samples exceed the resident limit.
-	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes, p.heapLimit*3/4-liveBytes)
-	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), limitBytes)
-	liveBytes = max(liveBytes, 1<<20)
-	percent := min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/liveBytes, 100), maxGCPercent)
-	if p.isPrefaulting {
-		percent = max(percent, 100*(minHeapGoal-liveBytes)/liveBytes)
-	}
-	return int(percent)
 }
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.

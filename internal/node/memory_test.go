@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -87,7 +88,7 @@ func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 	for _, phase := range []struct {
 		bytesPerSample, scannableBytes int64
 		expectedPercent                int
-	}{{10 << 20, 48 << 20, 100}, {300 << 20, 4 << 20, 100}, {100 << 20, 48 << 20, 150}, {1 << 30, 48 << 20, 300}, {10 << 20, 48 << 20, 100}} {
+	}{{10 << 20, 48 << 20, 100}, {300 << 20, 4 << 20, 100}, {100 << 20, 48 << 20, 150}, {1 << 30, 48 << 20, 160}, {10 << 20, 48 << 20, 100}} {
 		percent := 0
 		for range 60 {
 			allocatedBytes += phase.bytesPerSample
@@ -99,13 +100,67 @@ func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 	}
 }
 
+// startPacer returns a pacer that has seen a cycle.
+func startPacer(t *testing.T, growthBytes int64) *gcPacer {
+	percent := debug.SetGCPercent(-1)
+	pacer := &gcPacer{growthBytes: growthBytes}
+	t.Cleanup(func() {
+		pacer.mutex.Lock()
+		defer pacer.mutex.Unlock()
+		debug.SetGCPercent(percent)
+	})
+	pacer.followCycles(t.Context())
+	for hasSeenCycle := false; !hasSeenCycle; time.Sleep(time.Millisecond) {
+		runtime.GC()
+		pacer.mutex.Lock()
+		hasSeenCycle = pacer.scannedBytes > 0
+		pacer.mutex.Unlock()
+	}
+	return pacer
+}
+
+func TestGarbageDoesNotCountAsWorkOfCollections(t *testing.T) {
+	pacer := startPacer(t, 0)
+	pacer.takeSample(maxResidentLimit, true)
+	pacer.mutex.Lock()
+	pacer.growthBytes = 0
+	pacer.mutex.Unlock()
+	const garbageBytes = 2 * maxScannedBytes
+	runtime.KeepAlive(make([]*byte, garbageBytes/8))
+	pacer.takeSample(maxResidentLimit, true)
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	if pacer.growthBytes >= garbageBytes {
+		t.Errorf("growthBytes is %d after %d bytes of garbage with pointers, expected less", pacer.growthBytes, garbageBytes)
+	}
+}
+
+func TestRoomIsRenewedAfterEachCycle(t *testing.T) {
+	live := make([]byte, maxGrowthBytes) // Untouched pages cost no memory.
+	startPacer(t, maxGrowthBytes)
+	if percent := debug.SetGCPercent(-1); percent != 100 {
+		t.Errorf("GOGC is %d after a cycle that found %d live bytes, expected 100", percent, len(live))
+	}
+	runtime.KeepAlive(live)
+}
+
+func TestRowCachesStayBelowResidentLimitWithoutKernelLimit(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var growth int64
+	err := limitRowCaches(ctx, memlimit.Limit(1<<40), func(freeBytes int64) { growth = freeBytes })
+	if err != nil || growth > maxResidentLimit-minHeapLimit {
+		t.Errorf("the caches may grow by %d bytes, with the error %v, expected at most %d", growth, err, maxResidentLimit-minHeapLimit)
+	}
+}
+
 func TestHeapGrowthStaysBelowHeapLimit(t *testing.T) {
 	const liveBytes = 200 << 20
-	pacer, percent := gcPacer{heapLimit: 800 << 20}, 0
+	pacer, percent := gcPacer{heapLimit: 640 << 20}, 0
 	for sample := range int64(60) {
 		percent = pacer.computeGCPercent(liveBytes, 48<<20, sample<<30)
 	}
-	if percent != 200 {
-		t.Errorf("GOGC is %d, expected 200, which leaves a quarter of the limit", percent)
+	if percent != 140 {
+		t.Errorf("GOGC is %d, expected 140, which leaves a quarter of the limit", percent)
 	}
 }

@@ -29,4 +29,4 @@ It now pauses while checkouts leave under half of the cores idle: 0.3 to 1.7 s i
 `SCHED_IDLE` was rejected on paper, because a starved thread would hold the lock of the address space.
 
 **Costs.** A node with data takes about 500 MiB when idle, and about 100 MiB more than before under load. `scenario greedy` rose from 803 to 1,208 MiB,
-above its limit of 1,024, probably for this reason. The heap beyond 192 MiB and the page cache are still touched during the peak.
+above its limit of 1,024. That was blamed on this, but [the heap's room](heap-room.md) was the cause. The heap beyond 192 MiB and the page cache are still touched during the peak.
