@@ -171,6 +171,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [Forty machines of 2 cores](experiments/performance/forty-machines.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
+- [A hundred machines of 2 cores](experiments/performance/hundred-machines.md)
 - [The order leader at 600,000 checkouts/s](experiments/performance/order-leader-2.md)
 - [The order leader's CPU time](experiments/performance/order-leader.md)
 - [Cost per checkout up to 168 million orders](experiments/performance/orders-168-million.md)

@@ -123,7 +123,7 @@ func (p *peer) beginHandshake(ctx context.Context, startTime time.Duration) uint
 	if p.handshakeCount == 0 {
 		p.expireFrames(startTime) // The backlog of an outage would delay the messages that end it.
 	}
-	p.nextHandshakeTime = now + outageTimeout<<p.handshakeCount
+	p.nextHandshakeTime = now + p.getSlowPeerTimeout()<<p.handshakeCount
 	p.handshakeCount++
 	p.sequence++
 	return p.sequence

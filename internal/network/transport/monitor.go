@@ -27,9 +27,6 @@ const (
 	// The burst covers the first repairs of all links of a replica set.
 	repairInterval   = 10 * time.Millisecond
 	repairBurstCount = 16
-	// All nodes can wait for the same peer, so the repairs of a link between replica sets back off to fanInInterval times
-	// the node count. That peer then gets at most one dial per fanInInterval (journal/experiments/performance/thousand-nodes.md).
-	fanInInterval = 2 * time.Millisecond
 )
 
 // monitor schedules the repairs.
@@ -75,7 +72,7 @@ func encodeTimestamp(now time.Duration) uint32 { return uint32(now.Microseconds(
 
 // getTimeout returns the time after which silence is unusual on this link.
 func (p *peer) getTimeout() time.Duration {
-	return p.roundTrip.GetTimeout(minTimeout, outageTimeout/stallTimeoutCount)
+	return p.roundTrip.GetTimeout(p.getMinTimeout(), outageTimeout/stallTimeoutCount)
 }
 
 func (p *peer) recordMessage(m *message.Message, now time.Duration) {
@@ -232,19 +229,6 @@ func (p *peer) scheduleRepair(now time.Duration) {
 	p.repairTime = now + p.repairDelay
 }
 
-// getBackoff grows with the silence. A link that carries only reports starts at the limit.
-func (p *peer) getBackoff(now time.Duration) time.Duration {
-	t := p.transport
-	if p.timeoutCount == 0 || slices.Contains(t.getDirectory()[t.self.Node].Neighbors, p.id) {
-		return 0
-	}
-	limit := time.Duration(len(t.peers)) * fanInInterval
-	if now-p.lastMessageTime < outageTimeout && now-p.lastUrgentMessageTime > outageTimeout {
-		return limit
-	}
-	return min((now-p.awaitStartTime)/2, limit)
-}
-
 func (p *peer) needsConnection() bool {
 	c := p.connection
 	if c == nil || !p.isAwaitingPong {
@@ -253,7 +237,7 @@ func (p *peer) needsConnection() bool {
 	if p.transport.isCut(p.id) {
 		return false
 	}
-	return c.silence > outageTimeout || c.silence > stallTimeoutCount*p.getTimeout() && isRetransmitting(c.conn.GetDescriptor())
+	return c.silence > p.getSlowPeerTimeout() || c.silence > stallTimeoutCount*p.getTimeout() && isRetransmitting(c.conn.GetDescriptor())
 }
 
 // closeUndrainedConnections ends the retired connections whose peers do not answer the closeFrame.

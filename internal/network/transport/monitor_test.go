@@ -84,7 +84,7 @@ func TestRepairsBackOffWithTheClusterSize(t *testing.T) {
 	}{
 		{"another set of a small cluster", 10, message.Address{Node: 2, Port: message.GetGroupPort(0)}, 160, 170},
 		{"the own set", 1000, message.Address{Node: 1, Port: message.ReplicationPort}, 160, 170},
-		{"another set", 1000, message.Address{Node: 2, Port: message.GetGroupPort(0)}, 13, 16},
+		{"another set", 1000, message.Address{Node: 2, Port: message.GetGroupPort(0)}, 8, 10},
 		{"only reports", 1000, message.Address{Node: 2, Port: message.TopologyPort}, 5, 6},
 	} {
 		node := startAmongSilentPeers(t, c.nodeCount-1)
@@ -98,6 +98,34 @@ func TestRepairsBackOffWithTheClusterSize(t *testing.T) {
 			}
 			if p.timeoutCount < c.minCount || p.timeoutCount > c.maxCount {
 				t.Errorf("%s: %d repairs in 10 s, expected %d to %d", c.name, p.timeoutCount, c.minCount, c.maxCount)
+			}
+		})
+	}
+}
+
+func TestSlowPeerOfLargeClusterGetsNoEarlyPingOrHandshake(t *testing.T) {
+	for _, c := range []struct {
+		nodeCount                              int
+		pingDelay, handshakeDelay, ownSetDelay time.Duration
+	}{
+		{10, minTimeout, outageTimeout, 0},
+		{100, 200 * time.Millisecond, outageTimeout, 0},
+		{1000, 200 * time.Millisecond, 10 * time.Second, 8 * time.Second},
+	} {
+		node := startAmongSilentPeers(t, c.nodeCount-1)
+		node.options.Loop.Call(func() {
+			node.isClosed = true // no dials
+			p, start := node.peers[2], node.readClock()
+			p.recordTraffic(start)
+			if delay := p.repairTime - start; delay != c.pingDelay {
+				t.Errorf("%d nodes: the first repair is after %v, expected %v", c.nodeCount, delay, c.pingDelay)
+			}
+			p.beginHandshake(t.Context(), start)
+			if delay := (p.nextHandshakeTime - start).Truncate(time.Second); delay != c.handshakeDelay {
+				t.Errorf("%d nodes: the second handshake is after %v, expected %v", c.nodeCount, delay, c.handshakeDelay)
+			}
+			if c.ownSetDelay > 0 && p.mayUseOwnSet(start+c.ownSetDelay-1) || !p.mayUseOwnSet(start+c.ownSetDelay) {
+				t.Errorf("%d nodes: the own set does not start to relay after %v", c.nodeCount, c.ownSetDelay)
 			}
 		})
 	}

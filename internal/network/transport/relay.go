@@ -40,7 +40,7 @@ func (p *peer) newProbeFrame(kind frameKind) frame {
 func (p *peer) isConnecting(now time.Duration) bool {
 	t := p.transport
 	// The address of a replaced machine says nothing about its replacement.
-	if now-p.awaitStartTime > outageTimeout || p.addressGeneration < t.generations.Load().byNode.Get(p.id) || t.isCut(p.id) {
+	if now-p.awaitStartTime > p.getSlowPeerTimeout() || p.addressGeneration < t.generations.Load().byNode.Get(p.id) || t.isCut(p.id) {
 		return false
 	}
 	return p.relay == nil && p.connection == nil && p.handshakeCount > 0
@@ -50,17 +50,17 @@ func (p *peer) probeRelays(now time.Duration) {
 	if now-p.lastMessageTime > outageTimeout || p.isConnecting(now) {
 		return
 	}
-	for _, candidate := range p.selectProbedRoutes() {
+	for _, candidate := range p.selectProbedRoutes(p.mayUseOwnSet(now)) {
 		candidate.relayFrame(p.newProbeFrame(probeFrame), now)
 	}
 	p.unansweredProbeCount++
 }
 
-func (p *peer) selectProbedRoutes() []route {
+func (p *peer) selectProbedRoutes(includesOwnSet bool) []route {
 	if p.relay != nil && p.unansweredProbeCount == 0 {
 		return []route{p.route}
 	}
-	candidates := p.listRelayCandidates()
+	candidates := p.listRelayCandidates(includesOwnSet)
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (p *peer) selectProbedRoutes() []route {
 			selected = append(selected, route{relay: candidate})
 		}
 	}
-	if round := p.unansweredProbeCount - len(candidates)/(probeCount-1); round >= 0 {
+	if round := p.unansweredProbeCount - len(candidates)/(probeCount-1); round >= 0 && includesOwnSet {
 		selected = p.appendTwoRelayRoute(selected, round)
 	}
 	return selected
@@ -90,11 +90,15 @@ func (p *peer) appendTwoRelayRoute(routes []route, round int) []route {
 }
 
 // listRelayCandidates orders the neighbors of both ends: third zone first, then those already connected.
-func (p *peer) listRelayCandidates() []*peer {
+func (p *peer) listRelayCandidates(includesOwnSet bool) []*peer {
 	t := p.transport
 	self := t.peers[t.self.Node]
+	ids := t.getDirectory()[p.id].Neighbors
+	if includesOwnSet {
+		ids = slices.Concat(ids, t.getDirectory()[self.id].Neighbors)
+	}
 	var candidates []*peer
-	for _, id := range slices.Concat(t.getDirectory()[p.id].Neighbors, t.getDirectory()[self.id].Neighbors) {
+	for _, id := range ids {
 		if candidate := t.peers[id]; candidate != p && candidate != self && !slices.Contains(candidates, candidate) {
 			candidates = append(candidates, candidate)
 		}

@@ -178,15 +178,30 @@ func TestVerySlowMemberLeadsNothingWhileSpread(t *testing.T) {
 	}
 }
 
+func TestLeaderBesideFastOneDoesNotKeepMoving(t *testing.T) {
+	for _, test := range []struct {
+		load     float64
+		maxCount int
+	}{{1.05, 1}, {1.3, 4}} {
+		s := newTestSet(layout.Order, layout.Order)
+		s.load, s.slowdowns[1] = test.load, 0.6
+		s.runFor(memoryDuration - time.Minute)
+		if s.transferCount > test.maxCount {
+			t.Errorf("%d transfers at load %v, expected at most %d", s.transferCount, test.load, test.maxCount)
+		}
+	}
+}
+
 func TestBusySoleLeaderIsComparedOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		load                  float64
 		slowdowns             [layout.ReplicaCount]float64
 		transferCount, leader int
 	}{
-		"two slow members": {0.45, [...]float64{1.6, 1.6, 1, 1, 1}, 1, 2},
-		"equal members":    {0.7, [...]float64{1, 1, 1, 1, 1}, 1, 1},
+		"two slow members": {0.5, [...]float64{1.6, 1.6, 1, 1, 1}, 1, 2},
+		"equal members":    {0.8, [...]float64{1, 1, 1, 1, 1}, 1, 1},
 		"moderate load":    {0.5, [...]float64{1, 1, 1, 1, 1}, 0, 0},
+		"usual peak":       {0.7, [...]float64{1, 1, 1, 1, 1}, 0, 0},
 		"overload":         {1.2, [...]float64{1, 1, 1, 1, 1}, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	minComparisonTime, settlingTime = time.Second, 4 * time.Second
 	// Below comparedPercent, a faster leader gains less than its transfer costs.
 	comparedPercent = 40
+	// A leader is not replaced for its speed below limitingPercent, where its queues are still short.
+	limitingPercent = 75
 	// A member is slow from minSlowness percent on, and until it is within half of that.
 	minSlowness, maxSlowness = 30, 400
 	// A leader without a comparable peer is suspect if its utilization is trialRatio times the others'.
@@ -31,6 +33,10 @@ type speed struct {
 	// comparedAt is 0 before the first comparison. trialAt is when any member was last on trial, or 0.
 	comparedAt, trialAt time.Duration
 	expiry              time.Duration
+	// leaderSlowness is the result of the last comparison as a leader, until leaderExpiry. A follower's cannot replace it, or
+	// a group would keep moving between two slow members.
+	leaderSlowness int
+	leaderExpiry   time.Duration
 }
 
 // meanUtilization covers the duration for which a member has been healthy and has led weight.
@@ -63,6 +69,11 @@ func (p *Planner) updateSpeed(elapsed time.Duration) {
 		if slowness < minSlowness/2 || slowness < minSlowness && own.slowness == 0 {
 			slowness = 0
 		}
+		if s.means[p.self].weight > 0 {
+			s.leaderSlowness, s.leaderExpiry = slowness, p.now+memoryDuration
+		} else if p.now < s.leaderExpiry && s.leaderSlowness > minSlowness {
+			slowness = s.leaderSlowness
+		}
 		own.slowness, own.isOnTrial, s.comparedAt, s.expiry = slowness, false, p.now, p.now+memoryDuration
 	case p.needsTrial():
 		own.slowness, own.isOnTrial, s.expiry = trialSlowness, true, p.now+memoryDuration
@@ -82,7 +93,8 @@ func (p *Planner) compareWithPeers() (slowness int, isCompared bool) {
 		}
 	}
 	slowness = int(min(max(100*own.percent/fastestPercent-100, 0), maxSlowness))
-	if own.weight == 0 { // Clients may have chosen this follower to forward their requests, which must not keep it from leading.
+	// Clients may have chosen a follower to forward their requests, which must not keep it from leading.
+	if own.weight == 0 || own.percent < limitingPercent {
 		slowness = min(slowness, minSlowness)
 	}
 	return slowness, !math.IsInf(fastestPercent, 1)
@@ -93,7 +105,7 @@ func (p *Planner) needsTrial() bool {
 	s, own := &p.speed, &p.assignment.members[p.self]
 	isSettled := s.means[p.self].duration >= minComparisonTime+minLimitDuration && (p.IsSpread() || len(p.assignment.groups) == 1)
 	// A collection or a step in load makes any leader busy for a second.
-	isLastinglyBusy := s.means[p.self].duration >= settlingTime && s.means[p.self].percent >= busyPercent
+	isLastinglyBusy := s.means[p.self].duration >= settlingTime && s.means[p.self].percent >= limitingPercent
 	isSuspect := own.utilization >= saturatedPercent || isLastinglyBusy && s.comparedAt == 0 && !p.IsSpread()
 	return isSettled && isSuspect && p.isLastingLimit() && (s.trialAt == 0 || p.now-s.trialAt >= memoryDuration) &&
 		float64(own.utilization) >= trialRatio*float64(p.assignment.getMedianUtilization(p.self))
