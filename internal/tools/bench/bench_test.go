@@ -157,3 +157,17 @@ func TestStealTimeExcludesGuestColumns(t *testing.T) {
 		t.Errorf("the steal time is %g%%, expected 4%%", actual)
 	}
 }
+
+// A stall of 200 ms leaves over 50,000 reads unanswered at the retail peak.
+func TestReadsAreSentUpToMaxInFlight(t *testing.T) {
+	options := NewOptions()
+	g := &generator{workload: newWorkload(&options)}
+	g.recorderPool.New = func() any { return &recorder{Tally: newTally()} }
+	admittedCount := 0
+	for g.admitTask(0) {
+		admittedCount++
+	}
+	if admittedCount != options.MaxInFlight {
+		t.Errorf("%d reads were admitted, expected %d", admittedCount, options.MaxInFlight)
+	}
+}

@@ -15,8 +15,6 @@ import (
 const (
 	sampleCapacity = 1 << 16
 	sampleStride   = 15
-	// maxTasksInFlight bounds the unanswered reads and refunds.
-	maxTasksInFlight = 50_000
 )
 
 var errWrongAnswer = errors.New("wrong answer")
@@ -88,7 +86,7 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 
 // admitTask counts a read or a refund as in flight, or as not sent.
 func (g *generator) admitTask(scheduledAt time.Duration) bool {
-	if g.tasksInFlight.Add(1) > maxTasksInFlight {
+	if g.tasksInFlight.Add(1) > int64(g.options.MaxInFlight) {
 		g.tasksInFlight.Add(-1)
 		g.recordNotSent(scheduledAt)
 		return false

@@ -38,7 +38,7 @@ type Options struct {
 	RandomNodes bool          `group:"Load" json:"random_nodes" help:"Send each request to a random node instead of its leader."`
 	Timeout     time.Duration `group:"Load" json:"timeout_ns" default:"30s" help:"Time after which a request is no longer retried."`
 	Connections int           `group:"Load" json:"connections" default:"12000" help:"Most connections to all nodes together."`
-	MaxInFlight int           `group:"Load" json:"max_in_flight" default:"500000" help:"Most unanswered checkouts. Further ones are not sent, and count as errors."`
+	MaxInFlight int           `group:"Load" json:"max_in_flight" default:"500000" help:"Most unanswered checkouts, and separately reads and refunds. Further ones are not sent, and count as errors."`
 
 	Dataset  `embed:""`
 	SkipLoad bool `group:"Data" json:"skip_load" help:"Reuse the rows that an earlier run loaded under --prefix, with the same Data flags."`
