@@ -13,7 +13,9 @@ const (
 	// the collector running, and a heap with a full retained log is larger anyway.
 	minHeapGoal, maxGCPercent = 192 << 20, 400
 	// A cycle delays requests for as long as it scans. A heap that fills quickly grows until it scans maxScannedBytes per sample.
-	maxScannedBytes, maxGrowthBytes = 16 << 20, 320 << 20
+	maxScannedBytes, maxGrowthBytes = 8 << 20, 600 << 20
+	// That memory is for the latency of checkouts, so a flood of bulk requests gets only minGrowthLimit.
+	minGrowthLimit, growthPerCheckoutRate = 256 << 20, 3 << 10
 	// maxGrowthStepBytes spreads the first touches of pages, which can take 15 µs each in a virtual machine.
 	maxGrowthStepBytes = 48 << 20
 	// minGCPercentChange, relative to the current value, saves calls that stop the world.
@@ -28,6 +30,8 @@ type gcPacer struct {
 	scannedBytes int64
 	// growthBytes is the room that the recent peak of allocations needs.
 	growthBytes int64
+	// checkoutRate is per second.
+	checkoutRate int64
 	// isPrefaulting lifts maxGCPercent from the growth to minHeapGoal.
 	isPrefaulting bool
 	percent       int
@@ -55,11 +59,12 @@ func (p *gcPacer) followCycles(ctx context.Context) {
 }
 
 // takeSample is due once per memoryCheckInterval. It returns the bytes that were allocated meanwhile.
-func (p *gcPacer) takeSample(heapLimit int64, isPrefaulting bool) (recentBytes int64) {
+func (p *gcPacer) takeSample(heapLimit, checkoutRate int64, isPrefaulting bool) (recentBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	liveBytes, _, allocatedBytes := readHeapBytes()
-	p.heapLimit, p.isPrefaulting, recentBytes = heapLimit, isPrefaulting, allocatedBytes-p.allocatedBytes
+	p.heapLimit, p.checkoutRate, p.isPrefaulting = heapLimit, checkoutRate, isPrefaulting
+	recentBytes = allocatedBytes - p.allocatedBytes
 	p.setGCPercent(p.computeGCPercent(liveBytes, p.scannedBytes, allocatedBytes))
 	return recentBytes
 }
@@ -83,6 +88,7 @@ func (p *gcPacer) computeGCPercent(liveBytes, scannedBytes, allocatedBytes int64
 	neededBytes := (allocatedBytes - p.allocatedBytes) * scannedBytes / maxScannedBytes
 	// A heap at its limit would let the stores' growth between two samples exceed the resident limit.
 	limitBytes := min(max(p.growthBytes, liveBytes)+maxGrowthStepBytes, maxGrowthBytes, p.heapLimit*3/4-liveBytes)
+	limitBytes = min(limitBytes, max(minGrowthLimit, p.checkoutRate*growthPerCheckoutRate))
 	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), limitBytes)
 	return p.convertGrowth(liveBytes)
 }

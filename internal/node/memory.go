@@ -48,7 +48,7 @@ func getMemoryPercent(getContainerLimit memlimit.Provider) int {
 
 // limitMemory gives the Go heap what the stores leave of the resident limit, until ctx ends, unless GOMEMLIMIT is set.
 // It keeps minHeapGoal resident once prefault has started.
-func limitMemory(ctx context.Context, prefault *prefaultState) error {
+func limitMemory(ctx context.Context, prefault *prefaultState, getCheckoutRate func() int64) error {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
@@ -70,7 +70,7 @@ func limitMemory(ctx context.Context, prefault *prefaultState) error {
 			return
 		}
 		isPrefaulting := prefault.isStarted.Load() && heapLimit >= 2*minHeapGoal
-		if recentBytes := pacer.takeSample(heapLimit, isPrefaulting); isPrefaulting {
+		if recentBytes := pacer.takeSample(heapLimit, getCheckoutRate(), isPrefaulting); isPrefaulting {
 			pacer.ignoreAllocation(prefaultHeap(func() bool { return !prefault.isPaused.Load() && ctx.Err() == nil }, recentBytes))
 		}
 	})

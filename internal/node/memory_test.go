@@ -31,7 +31,7 @@ func TestHeapLimitIsSetOnlyWithoutGOMEMLIMIT(t *testing.T) {
 	cancel()
 	for _, value := range []string{"off", ""} {
 		t.Setenv("GOMEMLIMIT", value)
-		if err := limitMemory(ctx, new(prefaultState)); err != nil {
+		if err := limitMemory(ctx, new(prefaultState), func() int64 { return 0 }); err != nil {
 			t.Fatal(err)
 		}
 		if limit := debug.SetMemoryLimit(-1); (limit <= maxResidentLimit) != (value == "") {
@@ -83,12 +83,12 @@ func TestRowCachesLeaveRoomForHeapBelowKernelLimit(t *testing.T) {
 
 func TestHeapGrowsWithCostOfCollections(t *testing.T) {
 	const liveBytes = 200 << 20
-	pacer := gcPacer{heapLimit: 1500 << 20}
+	pacer := gcPacer{heapLimit: 1500 << 20, checkoutRate: 300_000}
 	var allocatedBytes int64
 	for _, phase := range []struct {
 		bytesPerSample, scannableBytes int64
 		expectedPercent                int
-	}{{10 << 20, 48 << 20, 100}, {300 << 20, 4 << 20, 100}, {100 << 20, 48 << 20, 150}, {1 << 30, 48 << 20, 160}, {10 << 20, 48 << 20, 100}} {
+	}{{10 << 20, 48 << 20, 100}, {300 << 20, 4 << 20, 100}, {100 << 20, 24 << 20, 150}, {1 << 30, 48 << 20, 300}, {10 << 20, 48 << 20, 100}} {
 		percent := 0
 		for range 60 {
 			allocatedBytes += phase.bytesPerSample
@@ -121,13 +121,13 @@ func startPacer(t *testing.T, growthBytes int64) *gcPacer {
 
 func TestGarbageDoesNotCountAsWorkOfCollections(t *testing.T) {
 	pacer := startPacer(t, 0)
-	pacer.takeSample(maxResidentLimit, true)
+	pacer.takeSample(maxResidentLimit, 0, true)
 	pacer.mutex.Lock()
 	pacer.growthBytes = 0
 	pacer.mutex.Unlock()
-	const garbageBytes = 2 * maxScannedBytes
+	const garbageBytes = 4 * maxScannedBytes
 	runtime.KeepAlive(make([]*byte, garbageBytes/8))
-	pacer.takeSample(maxResidentLimit, true)
+	pacer.takeSample(maxResidentLimit, 0, true)
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	if pacer.growthBytes >= garbageBytes {
@@ -154,13 +154,23 @@ func TestRowCachesStayBelowResidentLimitWithoutKernelLimit(t *testing.T) {
 	}
 }
 
+func TestFloodWithFewCheckoutsGetsLittleRoom(t *testing.T) {
+	pacer := gcPacer{heapLimit: 1500 << 20, checkoutRate: 20_000}
+	for sample := range int64(60) {
+		pacer.computeGCPercent(200<<20, 48<<20, sample<<30)
+	}
+	if pacer.growthBytes != minGrowthLimit {
+		t.Errorf("growthBytes is %d, expected %d", pacer.growthBytes, minGrowthLimit)
+	}
+}
+
 func TestHeapGrowthStaysBelowHeapLimit(t *testing.T) {
 	const liveBytes = 200 << 20
-	pacer, percent := gcPacer{heapLimit: 640 << 20}, 0
+	pacer, percent := gcPacer{heapLimit: 800 << 20, checkoutRate: 300_000}, 0
 	for sample := range int64(60) {
 		percent = pacer.computeGCPercent(liveBytes, 48<<20, sample<<30)
 	}
-	if percent != 140 {
-		t.Errorf("GOGC is %d, expected 140, which leaves a quarter of the limit", percent)
+	if percent != 200 {
+		t.Errorf("GOGC is %d, expected 200, which leaves a quarter of the limit", percent)
 	}
 }

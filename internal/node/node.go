@@ -137,7 +137,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
-		if err := limitMemory(actorContext, &n.prefault); err != nil {
+		getCheckoutRate := func() int64 { return n.sumStores(func(s *hostedStore) int64 { return s.GetCheckoutRate() }) }
+		if err := limitMemory(actorContext, &n.prefault, getCheckoutRate); err != nil {
 			n.Logger.Warn("the heap has no limit", "error", err)
 		}
 	})

@@ -47,6 +47,9 @@ func (s *Store) GetUnsavedSize() int64 { return s.activeSize.Load() }
 // CountUnsavedEntries is GetUnsavedSize for the entries of indexes. Each checkout adds some, and an import hardly any.
 func (s *Store) CountUnsavedEntries() int64 { return s.activeEntryCount.Load() }
 
+// GetCheckoutRate returns the orders or charges per second before the last checkpoint.
+func (s *Store) GetCheckoutRate() int64 { return s.writeRates[state.CustomerIndex].Load() }
+
 // IsSaving implements state.Store.
 func (s *Store) IsSaving() bool { return s.isSaving }
 
