@@ -69,6 +69,9 @@ func (p *process) checkOwnership(replica *replication.Replica) {
 	if phase == reshard.Serving {
 		known.servedPoint = resharder.History.GetPosition()
 	}
+	if count, _ := replica.GetMachine().CountInDoubt(); phase == reshard.Retired && count > 0 {
+		Failf("false alert: the retired group %d reports %d transactions in doubt", group.ID, count)
+	}
 	if phase == previous {
 		return
 	}

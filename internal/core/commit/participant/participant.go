@@ -251,5 +251,8 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 
 // CountInDoubt implements replication.StateMachine.
 func (p *Participant) CountInDoubt() (int, time.Time) {
+	if p.resharder.GetPhase() == reshard.Retired {
+		return 0, time.Time{} // Batches can follow the retirement in the log. Their prepares are refused, and get no decision.
+	}
 	return p.prepares.all.CountReservations(), p.prepares.all.GetHeldSince()
 }
