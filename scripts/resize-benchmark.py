@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--earlier-binary", help="an earlier release, which writes the stored orders")
     parser.add_argument("--restore", action="store_true", help="resize a cluster that was restored from a backup of the stored orders")
     parser.add_argument("--output-directory", type=Path, help="a new directory for the nodes' logs and the result of bench")
-    for name, default in dict(orders=30_000_000, accounts=1_000_000, load_rate=300_000, rate=15_000, duration=240, order_nodes=20, payment_nodes=20, base_port=7100).items():
+    for name, default in dict(orders=30_000_000, accounts=1_000_000, load_rate=300_000, rate=15_000, duration=600, order_nodes=20, payment_nodes=20, base_port=7100).items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     return parser.parse_args()
 

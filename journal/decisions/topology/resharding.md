@@ -100,6 +100,20 @@ A fixed rate would never catch up with a busy source, so a page also grows with 
 With all three, and 4.5 million orders, 4 of 66 such seconds were over 50 ms, up to 69 ms; two of them were during the restarts.
 The changes were not measured separately, and other work on rounds had lowered the p99 before the resize from 18 to 14 ms.
 
+With 30 million orders, the paced growth took 315 s instead of 140. Its median p99 fell from 37 to 29 ms, and the seconds over 50 ms from 20% to 7%.
+The machine was about 20% busy. [Resize](../../../docs/operating/resize.md#duration) has the table. The 21 slow seconds were:
+
+| When | Count | p99 | Cause |
+|---|--:|---|---|
+| The restarts | 2 | 64, 67 ms | Leadership transfers, presumably |
+| The payment groups' copy, 91 s | 10 | 69 to 199 ms, alone or in pairs | Not found. There was no steal time, and the median second had under 30 ms. |
+| The order groups' copy, 215 s | 9 | 50 to 58 ms | Seven were in the only 15 s with steal time. |
+
+So the pace is low enough, and what remains are single stalls in the payment copy. A run with 5.4 million orders, whose payment steps took 12 s each,
+had one such second and logged no stall in it. The targets' checkpoints and compactions are untested suspects.
+
+The return is still unmeasured: the host took 4 to 16% of the time from its start, and `--duration 430` ended the load after 92 of its 199 s. The default is now 600.
+
 ## Evidence
 
 `sim/resize` runs one to three resizes to random placements per seed, with faults aimed at the changes of phase. At each activation,
@@ -123,6 +137,10 @@ That seed passes with the corrected checker, and the command was enabled.
 
 Real processes found what the simulator lacks: `recover-quorum` indexed a report by group ID and ignored sets without an active group,
 spares reported no disk space, and peers refused a freed node as a replacement.
+
+A retired participant also kept transactions in doubt, which raised a critical alert for the whole retention: batches that were proposed before
+its retirement applied can follow it in the log. Skipping them would let replicas of two releases differ, so the group only reports none. The simulator had
+checked that count for active groups alone, and 6 of the first 12 seeds failed the new check.
 
 On one loaded machine with 16 cores, data of the third release with 2 million orders and 1 million accounts went from 10 to 20 nodes in 22 s,
 and back in 27 s, at 15,000 checkouts/s. The restarts took about 10 s of each. No request failed, the longest took 375 ms, and the audit was clean.
