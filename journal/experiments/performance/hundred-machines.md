@@ -9,3 +9,5 @@
 The cluster is that of the target: 75 order and 25 payment nodes, and eight generators. Afterwards the same machines check the fixes for [a thousand nodes](thousand-nodes.md), which is cheaper than 250 others.
 
 **Second run.** Do fewer pings and fewer transfers lower the tail? Should streams wait for their replies at 24 order groups? The same machines repeat the start of 1,000 nodes, and a zone's cut with 400.
+
+**Third run.** Waiting for replies relieved the inventory leaders. Does it with the default 12 order groups, and with the ten of 40 machines? Is it enough to wait only while batches queue? Do five inventory groups help?
