@@ -29,8 +29,8 @@ func (p *Pipeline) ObserveAnswer(now time.Time, latency time.Duration) {
 	p.meanLatency += (latency - p.meanLatency) / 8
 }
 
-// countRounds returns how many rounds may be unanswered.
-func (p *Pipeline) countRounds() int {
+// CountRounds returns how many rounds may be unanswered.
+func (p *Pipeline) CountRounds() int {
 	excess := p.meanLatency - p.minLatency
 	if excess > maxExcessLatency {
 		return 1
@@ -41,7 +41,7 @@ func (p *Pipeline) countRounds() int {
 // GetInterval returns the least time between two rounds. Overlapping rounds get less than an even share of the latency.
 // They then start with an answer and not with a timer, so the work that the answer causes does not wait.
 func (p *Pipeline) GetInterval() time.Duration {
-	if count := p.countRounds(); count > 1 {
+	if count := p.CountRounds(); count > 1 {
 		return min(p.meanLatency*3/4/time.Duration(count), RoundTimeout)
 	}
 	return RoundInterval
@@ -52,7 +52,7 @@ func (p *Pipeline) GetRoundDeadline(roundStart time.Time, unansweredCount int) t
 	switch {
 	case unansweredCount == 0:
 		return time.Time{}
-	case unansweredCount < p.countRounds():
+	case unansweredCount < p.CountRounds():
 		return roundStart.Add(p.GetInterval())
 	}
 	return roundStart.Add(RoundTimeout)

@@ -11,9 +11,20 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// minSelfClockedFanIn is the number of coordinators from which a batch per round from each can saturate an inventory leader.
-// With fewer, waiting for its replies only adds latency (journal/experiments/performance/fan-in.md).
-const minSelfClockedFanIn = 24
+// A batch per round from each coordinator saturates an inventory leader on a small machine: at a peak from
+// minPipelineClockedFanIn coordinators on, and at any load from minReplyClockedFanIn on. With fewer, waiting for its replies
+// only adds latency (journal/experiments/performance/fan-in.md and hundred-machines.md).
+const minPipelineClockedFanIn, minReplyClockedFanIn = 8, 24
+
+func selectClocking(participant layout.Kind, coordinatorCount int) twophase.Clocking {
+	switch {
+	case participant == layout.Payment || coordinatorCount < minPipelineClockedFanIn:
+		return twophase.RoundClocking
+	case coordinatorCount < minReplyClockedFanIn:
+		return twophase.PipelineClocking
+	}
+	return twophase.ReplyClocking
+}
 
 // outgoingStream is this term's stream to one participant, with the comparison of their histories.
 type outgoingStream struct {
@@ -39,7 +50,7 @@ func (l *leader) addStream(now time.Time, group layout.GroupID) {
 	s := &outgoingStream{leader: l, group: group, positions: newStreamPositions(l.state.History, group)}
 	s.Stream = twophase.NewStream(twophase.StreamOptions{
 		Coordinator: l.group.ID, Term: l.term, Participant: participant, Outbox: l.outbox, Tracker: l.tracker, AppendTrailer: s.appendPosition,
-		IsSelfClocked: participant.Kind != layout.Payment && len(l.layout.ListGroups(layout.Order)) >= minSelfClockedFanIn,
+		Clocking: selectClocking(participant.Kind, len(l.layout.ListGroups(layout.Order))),
 	})
 	l.streams = append(l.streams, s)
 	l.attempts.AddStream(s.Stream)

@@ -40,7 +40,9 @@ func (m *Manager) StartRound(now time.Time) (hasSent bool) {
 }
 
 func (s *Stream) isAwaitingReply(now time.Time) bool {
-	return s.options.IsSelfClocked && len(s.unanswered) > 0 && now.Sub(s.sentAt) < s.roundTrip.GetResendTimeout()
+	isFull := s.options.Clocking == ReplyClocking && len(s.unanswered) > 0 ||
+		s.options.Clocking == PipelineClocking && len(s.unanswered) >= s.pipeline.CountRounds()
+	return isFull && now.Sub(s.sentAt) < s.roundTrip.GetResendTimeout()
 }
 
 // GetRoundDeadline is that of message.Batcher.

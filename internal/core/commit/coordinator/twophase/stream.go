@@ -19,6 +19,19 @@ const (
 	decisionDelay = time.Millisecond
 )
 
+// Clocking says which rounds a Stream skips. A slow participant then gets fewer and larger batches, as in Nagle's
+// algorithm, and the other streams keep their pace.
+type Clocking uint8
+
+const (
+	// RoundClocking skips none.
+	RoundClocking Clocking = iota
+	// PipelineClocking waits while its message.Pipeline is full, which takes one batch once they queue at the participant.
+	PipelineClocking
+	// ReplyClocking waits for the reply to each batch.
+	ReplyClocking
+)
+
 // StreamOptions configures a Stream.
 type StreamOptions struct {
 	Coordinator layout.GroupID
@@ -26,9 +39,7 @@ type StreamOptions struct {
 	Participant *layout.Group
 	Outbox      message.Outbox
 	Tracker     *leaders.Tracker
-	// IsSelfClocked skips rounds until the last batch is answered, as in Nagle's algorithm. A slow participant then gets
-	// fewer and larger batches, and the other streams keep their pace.
-	IsSelfClocked bool
+	Clocking    Clocking
 	// AppendTrailer, unless it is nil, appends the last items of each batch.
 	AppendTrailer func(items []byte) []byte
 }
