@@ -139,10 +139,14 @@ func (a *assignment) getMaxUtilization() (percent int) {
 
 // planPacked appends each group's target. A loaded leader keeps its groups unless it is both busy and very slow, because
 // a successor starts with cold memory, and takes seconds to reach its capacity. Otherwise speed and rank decide.
-func (a *assignment) planPacked(targets []int) []int {
-	target := slices.IndexFunc(a.members[:], func(m memberLoad) bool {
-		return m.groupCount == len(a.groups) && m.utilization >= comparedPercent && (m.utilization < busyPercent || !m.isVerySlow())
-	})
+func (a *assignment) planPacked(targets []int, means *[layout.ReplicaCount]meanUtilization) []int {
+	target := NoMember
+	for member, m := range a.members {
+		isLoaded := m.utilization >= comparedPercent || m.utilization > 0 && means[member].percent >= comparedPercent
+		if m.groupCount == len(a.groups) && isLoaded && (m.utilization < busyPercent || !m.isVerySlow()) {
+			target = member
+		}
+	}
 	for range a.groups {
 		targets = append(targets, target)
 	}

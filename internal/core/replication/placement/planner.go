@@ -108,7 +108,7 @@ func (p *Planner) UpdatePlan(view *View) {
 		p.assignment.markReceivers(&p.speed.means)
 		p.targets = p.assignment.planSpread(p.targets[:0])
 	} else {
-		p.targets = p.assignment.planPacked(p.targets[:0])
+		p.targets = p.assignment.planPacked(p.targets[:0], &p.speed.means)
 	}
 }
 

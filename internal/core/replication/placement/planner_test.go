@@ -182,7 +182,7 @@ func TestLeaderBesideFastOneDoesNotKeepMoving(t *testing.T) {
 	for _, test := range []struct {
 		load     float64
 		maxCount int
-	}{{1.05, 1}, {1.3, 4}} {
+	}{{1.3, 1}, {1.4, 5}} {
 		s := newTestSet(layout.Order, layout.Order)
 		s.load, s.slowdowns[1] = test.load, 0.6
 		s.runFor(memoryDuration - time.Minute)
@@ -198,10 +198,10 @@ func TestBusySoleLeaderIsComparedOnce(t *testing.T) {
 		slowdowns             [layout.ReplicaCount]float64
 		transferCount, leader int
 	}{
-		"two slow members": {0.5, [...]float64{1.6, 1.6, 1, 1, 1}, 1, 2},
-		"equal members":    {0.8, [...]float64{1, 1, 1, 1, 1}, 1, 1},
+		"two slow members": {0.55, [...]float64{1.6, 1.6, 1, 1, 1}, 1, 2},
+		"equal members":    {0.88, [...]float64{1, 1, 1, 1, 1}, 1, 1},
 		"moderate load":    {0.5, [...]float64{1, 1, 1, 1, 1}, 0, 0},
-		"usual peak":       {0.7, [...]float64{1, 1, 1, 1, 1}, 0, 0},
+		"usual peak":       {0.8, [...]float64{1, 1, 1, 1, 1}, 0, 0},
 		"overload":         {1.2, [...]float64{1, 1, 1, 1, 1}, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -244,6 +244,11 @@ func TestBriefPeakStartsNoTrial(t *testing.T) {
 	for _, s.load = range []float64{0.45, 0.45, 0.75, 0.45} {
 		s.runFor(time.Second)
 	}
+	s.load = 0.75
+	s.runFor(time.Minute)
+	s.load = 1
+	s.runFor(200 * time.Millisecond)
+	s.load = 0.75
 	s.runFor(time.Minute)
 	s.expectLeaders(t, 0, 0)
 }
@@ -253,6 +258,10 @@ func TestLoadedSuccessorKeepsItsGroupUntilLoadFalls(t *testing.T) {
 	s.load, s.view.Members[0].Condition = 0.5, liveness.Ineligible
 	s.runFor(time.Second)
 	s.view.Members[0].Condition = liveness.Healthy
+	s.runFor(time.Minute)
+	s.load = 0.3 // A stall of another group
+	s.runFor(time.Second)
+	s.load = 0.5
 	s.runFor(time.Minute)
 	s.expectLeaders(t, 1, 1)
 	s.load = 0.2

@@ -14,8 +14,9 @@ const (
 	minComparisonTime, settlingTime = time.Second, 4 * time.Second
 	// Below comparedPercent, a faster leader gains less than its transfer costs.
 	comparedPercent = 40
-	// A leader is not replaced for its speed below limitingPercent, where its queues are still short.
-	limitingPercent = 75
+	// A leader is not replaced for its speed below limitingPercent, where its queues are still short. A successor needs
+	// seconds to reach its capacity (journal/experiments/performance/hundred-machines.md).
+	limitingPercent = 85
 	// A member is slow from minSlowness percent on, and until it is within half of that.
 	minSlowness, maxSlowness = 30, 400
 	// A leader without a comparable peer is suspect if its utilization is trialRatio times the others'.
@@ -31,8 +32,9 @@ const (
 type speed struct {
 	means [layout.ReplicaCount]meanUtilization
 	// comparedAt is 0 before the first comparison. trialAt is when any member was last on trial, or 0.
-	comparedAt, trialAt time.Duration
-	expiry              time.Duration
+	comparedAt, trialAt, expiry time.Duration
+	// saturatedSince is when this node's machine was last below saturatedPercent.
+	saturatedSince time.Duration
 	// leaderSlowness is the result of the last comparison as a leader, until leaderExpiry. A follower's cannot replace it, or
 	// a group would keep moving between two slow members.
 	leaderSlowness int
@@ -63,6 +65,9 @@ func (p *Planner) updateSpeed(elapsed time.Duration) {
 		if p.reports[member].isOnTrial && p.assignment.members[member].condition < liveness.Ineligible {
 			s.trialAt = p.now
 		}
+	}
+	if own.utilization < saturatedPercent {
+		s.saturatedSince = p.now
 	}
 	switch slowness, isCompared := p.compareWithPeers(); {
 	case isCompared:
@@ -104,9 +109,9 @@ func (p *Planner) compareWithPeers() (slowness int, isCompared bool) {
 func (p *Planner) needsTrial() bool {
 	s, own := &p.speed, &p.assignment.members[p.self]
 	isSettled := s.means[p.self].duration >= minComparisonTime+minLimitDuration && (p.IsSpread() || len(p.assignment.groups) == 1)
-	// A collection or a step in load makes any leader busy for a second.
+	// A collection or a step in load saturates any leader briefly.
 	isLastinglyBusy := s.means[p.self].duration >= settlingTime && s.means[p.self].percent >= limitingPercent
-	isSuspect := own.utilization >= saturatedPercent || isLastinglyBusy && s.comparedAt == 0 && !p.IsSpread()
+	isSuspect := p.now-s.saturatedSince >= minLimitDuration || isLastinglyBusy && s.comparedAt == 0 && !p.IsSpread()
 	return isSettled && isSuspect && p.isLastingLimit() && (s.trialAt == 0 || p.now-s.trialAt >= memoryDuration) &&
 		float64(own.utilization) >= trialRatio*float64(p.assignment.getMedianUtilization(p.self))
 }
