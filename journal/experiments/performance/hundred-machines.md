@@ -11,3 +11,5 @@ The cluster is that of the target: 75 order and 25 payment nodes, and eight gene
 **Second run.** Do fewer pings and fewer transfers lower the tail? Should streams wait for their replies at 24 order groups? The same machines repeat the start of 1,000 nodes, and a zone's cut with 400.
 
 **Third run.** Waiting for replies relieved the inventory leaders. Does it with the default 12 order groups, and with the ten of 40 machines? Is it enough to wait only while batches queue? Do five inventory groups help?
+
+**Fourth run.** Why does a successor commit nothing for seconds? A throttled process on one machine does not show it. One order group at 50,000/s on 15 machines does, if the machines' page faults are the cause.
