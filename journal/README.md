@@ -126,6 +126,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Removing obsolete files in steps](decisions/storage/paced-removal.md)
 - [Memory is faulted in before the first peak](decisions/storage/prefaulting.md)
 - [Row cache](decisions/storage/row-cache.md)
+- [Background writes on a slow disk](decisions/storage/slow-disk.md)
 - [Snapshots of large stores](decisions/storage/snapshot-rounds.md)
 - [State store](decisions/storage/state-store.md)
 - [Repairing damaged stores](decisions/storage/store-repair.md)

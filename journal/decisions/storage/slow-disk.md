@@ -1,0 +1,57 @@
+# Background writes on a slow disk
+
+**Problem.** Ten nodes share one virtual disk, which has [a slow state](../../experiments/performance/orders-168-million.md#the-stalls-are-the-disks). Peaks stalled in it for seconds, with 26 to 46 requests in flight.
+
+## The slow state is that of new blocks
+
+One writer of 4 MiB with `O_DIRECT` and `O_DSYNC`, on a fresh 32-core machine, measured the other three kinds after each new GiB:
+
+| MB/s | New blocks | Overwritten | Allocated again after a discard | Read |
+|---|--:|--:|--:|--:|
+| The first 7 GiB | 1,900 to 2,600 | 2,100 to 2,900 | 2,000 to 2,500 | 2,100 to 2,800 |
+| From the ninth | 520 to 570 | 2,200 to 2,900, and once 283 | 400 to 2,700 | 2,200 to 3,200 |
+
+So the host probably backs the blocks, and is slow at that once some reserve is used up. Each run at 480,000/s met that state after about 40 s, or 11 GB of new files.
+
+## Where the bytes are
+
+Per checkout on all replicas, over 64 s at 480,000/s. Files were counted as they were written, and the rest is the processes' total minus those.
+
+| Part | Bytes | Least within the formats |
+|---|--:|---|
+| Log, manifests and the file system's metadata | 480 | About 430. Padding was 3 to 5% of the log. It overwrites 4 to 11 segments per node, so its zeros end within seconds. |
+| Records 174, events 40, charges 95, index entries 138 | 447 | The same: this is the stored data, and needs new blocks. |
+| Accounts and SKUs, with their merges | 58 | 42 |
+| Merges of indexes | 107 | None during a peak |
+| Total | 1,092 | About 920 |
+
+The disk also read 120 to 240 MB/s, for merges and verification. **No encoding halves this,** and the stored data alone is 215 MB/s of new blocks at that rate.
+
+| Option | Result |
+|---|---|
+| **Compress the blocks of accounts and SKUs** | 21.6 to 8.2 and 46 to 13 bytes per row, for 67 and 101 ns. By those ratios it saves 100 bytes per checkout. The generator's accounts start with equal balances, so real ones gain less. |
+| S2's better encoder | 3 to 6% of the records and 7 to 10% of the log, for 1.6 and 3 times the CPU time, the latter on the leader. Rejected. |
+| Zstandard for the log | A third less, but a new format |
+| Reuse the inputs of merges instead of discarding them | It could turn at most 160 of 610 new bytes into overwrites, and deferring merges avoids most of those. Not built. |
+| A low I/O priority | Only some schedulers have one. Not tried. |
+| Merges that back off | Tried before, without a gain: 40 late checkpoints still ran unpaced and at once. |
+| **One transfer per node, with priorities and larger late buffers** | Below |
+
+## One transfer at a time
+
+On a disk that serves in order, a log write waits for the bytes in flight. Forty tasks with 512 KiB are 50 ms at 400 MB/s, and ten nodes with 128 KiB are 3 ms. The log then takes what it needs, since its batches grow.
+Checkpoints go before merges, and on a slow disk merges pause, so that they also yield to other nodes' checkpoints. A deferred merge does not catch up afterwards, which would be the next burst.
+A late buffer may reach three times its size instead of 1.5, which is 4 s more at that rate. Before that bound a task leaves the queue, so a disk with a high latency is no worse off than before.
+
+Alternating runs of 64 s at 480,000/s on a quiet 32-core machine, unaudited, all with the compressed rows:
+
+| | p50/p99/longest, ms | Errors | Seconds over 50; 150 ms | CPU, µs | Steal, % |
+|---|---|--:|---|--:|--:|
+| With | 32/672/917 | 0 | 42; 16 | 37.4 | 9.0 |
+| Without | 21/680/4,832 | 0 | 16; 11 | 36.9 | 1.9 |
+| With | 25/475/1,474 | 0 | 29; 8 | 36.3 | 0.6 |
+| Without | 20/983/3,095 | 129,117 | 13; 8 | 36.3 | 1.5 |
+
+The longest wait falls to a third, but the slow state lasts 24 s instead of 12, as if it ended after a number of bytes. **This rate is not sustained either way.**
+
+**Costs.** Late buffers can take 336 MiB more, and a restart then replays up to six buffers.
