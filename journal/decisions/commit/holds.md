@@ -80,6 +80,8 @@ It now tells the planner of threads, which counts that loop as fully loaded.
 | Before | 47, 47, 60; 42, 40, 61 |
 | **With the announcement,** between those two series | 22, 17, 19 |
 
+On a quiet 32-core machine with its disk, it then had 29, 33 and 25 ms. Beside 100,000 checkouts/s it had 48 and 26, but 62 and 60 before the burst, just after a ramp of 1 s.
+
 ### The customer's row
 
 Reading it was a third of an order follower's work. Each replica now sums the rows' entries in 2^20 counters by the customer's hash. A hold with a counter of 0, and an end with 1, need no read,
@@ -93,6 +95,8 @@ and neither does the leader's check of the limit. A background scan fills the co
 
 Deltas that merges combine would need no read at all, but a repair relies on newer rows hiding older ones. Logging the row with the record needs a read before each proposal.
 A hold and its checkout now run at 0.48 and 0.47 of the plain rate per core (two pairs; 15 to 17% and 1 to 4% steal time). Decoding each record three times is about 3% of the rest.
+Once plain checkouts had become cheaper, and at higher rates, the ratio was 0.40 (87 against 35 µs, quiet) and 0.42 (138 against 58 µs, shared). **0.5 would need each of the two requests to cost no more than a plain checkout.**
+The profile's excess is 6% for the holds' rows on five replicas, 4.5% for the leader's read of the hold, 2% for prefetches and 2% for their checkpoints. All allocations together are 5.5%, and none is over 0.5%.
 With over a million active holds and the leader killed, two runs had no error. One was audited and clean, and waited 3.3 s at 14% steal time; the other waited 0.4 s.
 
 ## Measurements

@@ -25,6 +25,8 @@ Single runs on 16 cores of a shared machine, with the data in memory:
 The flood allocates 400 to 700 MiB/s, so it reaches any ceiling. A fixed one of 320 MiB was committed and undone: about half of the slowest checkouts at a peak coincide with a cycle of the order leader.
 For the same reason the scanned bytes per second were halved, which gives a peak the room that the inflated figure gave it, and takes back the gain of the first row.
 
+With all fixes, `greedy` peaked at 567, 613, 832 and 930 MiB after its four cases, in one run on a quiet 32-core machine. The run to 168 million orders was not repeated.
+
 The account cache also yields to the 1,900 MiB now, and not only to the kernel's limit. It does not yield to a backlog there, which it would prolong.
 
 **Not changed: an idle node with data takes about 500 MiB.** That is what prefaulting is for, and a peak uses all of it. `MADV_FREE` would let the kernel take it back, but it loses any write that races with it.

@@ -55,3 +55,8 @@ Alternating runs of 64 s at 480,000/s on a quiet 32-core machine, unaudited, all
 The longest wait falls to a third, but the slow state lasts 24 s instead of 12, as if it ended after a number of bytes. **This rate is not sustained either way.**
 
 **Costs.** Late buffers can take 336 MiB more, and a restart then replays up to six buffers.
+
+## A stall of 2 s
+
+One had shed requests. At 15,000/s with the data in memory, six stalls of all logs, or of one database's, shed nothing. On a disk that others saturated, one of three shed 37,645, with waits of 1.5 s before it and 4.9 s in all.
+So it was an outage by the leaders' limit of 2.5 s, which counts the backlog too. The manual now says so.

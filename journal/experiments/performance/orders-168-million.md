@@ -32,7 +32,7 @@ Six further runs of 78 s at 480,000/s sampled `/proc/diskstats` every 500 ms. Al
 | The worst half seconds of stalls | 320 to 500 | 2 to 10 | 26 to 46 | 40 to 65% |
 
 Steal time was 0 to 2% in these, and reads and discards did not rise before them. So the virtual disk has a slow state, which delivers less than the load writes.
-Why it enters that state is unknown: a test of the disk alone, with new and with overwritten blocks, is the next step.
+A [later test](../../decisions/storage/slow-disk.md) found that only new blocks are slow.
 At about 400 MB/s and 1,170 bytes, **this disk bounds a long run at about 350,000/s**, and not at the 750,000/s that a short `dd` suggests.
 
 Three of the runs, alternating, let a node's merges make one transfer at a time and back off after a slow one (85d56b73, removed in 693b2aa7).
