@@ -5,6 +5,7 @@
 package retrybudget
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,23 +49,27 @@ type Failure struct {
 	Jitter float64
 }
 
-// Budget holds one group's calls between their attempts. It is safe for concurrent use.
+// Budget holds one group's calls between their attempts. It is safe for concurrent use, but only one goroutine may call TakeCalls.
 type Budget[T Call] struct {
 	// hasCalls changes under mutex.
 	hasCalls atomic.Bool
 	// earnedCredit is from the answers since the last tick.
 	earnedCredit atomic.Int64
 
+	// mutex is held only briefly, because the goroutines that read responses wait for it.
 	mutex sync.Mutex
-	// delayed is ordered by the end of the backoff, and due by the call's deadline.
-	delayed, due callQueue[T]
-	credit       int64
+	// added has the calls since the last tick.
+	added []queuedCall[T]
 	// penalty is from the shed calls since the last tick.
 	penalty int64
 	// progressUntil is progressTimeout after the last tick that had an answer.
 	progressUntil time.Duration
 	isClosed      bool
 	arrivals      arrivalRate
+
+	// These belong to TakeCalls. delayed is ordered by the end of the backoff, and due by the call's deadline.
+	delayed, due callQueue[T]
+	credit       int64
 }
 
 // arrivalRate counts the calls that join one backlog, by second.
@@ -105,6 +110,7 @@ func (b *Budget[T]) RecordAnswer(attemptCount int) {
 
 // Add queues a call, and returns false if TakeCalls has closed b.
 func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
+	deadline := call.GetDeadline()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
@@ -119,8 +125,7 @@ func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
 	if now < b.progressUntil {
 		failure.AttemptCount = 1
 	}
-	deadline := call.GetDeadline()
-	b.delayed.addCall(queuedCall[T]{call: call, key: min(now+failure.getBackoff(), deadline), deadline: deadline})
+	b.added = append(b.added, queuedCall[T]{call: call, key: min(now+failure.getBackoff(), deadline), deadline: deadline})
 	b.hasCalls.Store(true)
 	return true
 }
@@ -137,24 +142,22 @@ func (f Failure) getBackoff() time.Duration {
 // A last attempt at the deadline, outside the budget, would double the load. activeCount is the number of the client's Budgets
 // that have calls.
 func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool) (retried, ended []T) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isClosed = isClosed
-	earnedCredit := b.earnedCredit.Swap(0)
-	if earnedCredit > 0 {
-		b.progressUntil = now + progressTimeout
+	added, credit := b.startTick(now, activeCount, isClosed)
+	b.credit = min(b.credit+credit, maxCredit)
+	for _, queued := range added {
+		b.delayed.addCall(queued)
 	}
-	earnedCredit, b.penalty = max(earnedCredit-b.penalty, 0), 0
-	b.arrivals.advance(now)
-	sharedCredit := max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1)
-	b.credit = min(b.credit+earnedCredit+min(sharedCredit, b.arrivals.getTickCredit()), maxCredit)
-	for !b.delayed.isEmpty() && (b.delayed.peekFirst().key <= now || isClosed) {
-		queued := b.delayed.popFirst()
+	backoffEnd := now
+	if isClosed {
+		backoffEnd = math.MaxInt64
+	}
+	b.delayed.popUntil(backoffEnd, func(queued queuedCall[T]) {
 		queued.key = queued.deadline
 		b.due.addCall(queued)
-	}
+	})
+	b.due.popUntil(now, func(queued queuedCall[T]) { ended = append(ended, queued.call) })
 	for !b.due.isEmpty() {
-		if oldest := b.due.peekFirst(); now >= oldest.deadline || oldest.call.IsCancelled() {
+		if b.due.peekFirst().call.IsCancelled() {
 			ended = append(ended, b.due.popFirst().call)
 		} else if b.credit >= retryCost {
 			b.credit -= retryCost
@@ -164,8 +167,32 @@ func (b *Budget[T]) TakeCalls(now time.Duration, activeCount int, isClosed bool)
 		}
 	}
 	if b.delayed.isEmpty() && b.due.isEmpty() {
+		b.endBacklog()
+	}
+	return retried, ended
+}
+
+// startTick returns the calls and the credit since the previous tick.
+func (b *Budget[T]) startTick(now time.Duration, activeCount int, isClosed bool) (added []queuedCall[T], credit int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	added, b.added, b.isClosed = b.added, nil, isClosed
+	earnedCredit := b.earnedCredit.Swap(0)
+	if earnedCredit > 0 {
+		b.progressUntil = now + progressTimeout
+	}
+	earnedCredit, b.penalty = max(earnedCredit-b.penalty, 0), 0
+	b.arrivals.advance(now)
+	sharedCredit := max(tickCredit*maxFundedCount/int64(max(activeCount, maxFundedCount)), 1)
+	return added, earnedCredit + min(sharedCredit, b.arrivals.getTickCredit())
+}
+
+// endBacklog does nothing if a call has arrived during this tick.
+func (b *Budget[T]) endBacklog() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.added) == 0 {
 		b.credit, b.arrivals = 0, arrivalRate{}
 		b.hasCalls.Store(false)
 	}
-	return retried, ended
 }

@@ -57,3 +57,16 @@ func (q *callQueue[T]) popFirst() queuedCall[T] {
 	}
 	return call
 }
+
+// popUntil removes the calls whose keys are at most limit, and visits them in no particular order.
+func (q *callQueue[T]) popUntil(limit time.Duration, visit func(queuedCall[T])) {
+	for !q.isEmpty() && q.buckets[0].start <= limit-bucketDuration {
+		for _, call := range q.buckets[0].calls {
+			visit(call)
+		}
+		q.buckets[0], q.buckets = nil, q.buckets[1:]
+	}
+	for !q.isEmpty() && q.peekFirst().key <= limit {
+		visit(q.popFirst())
+	}
+}

@@ -39,6 +39,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	if err := g.prepareData(ctx, target); err != nil {
 		return nil, err
 	}
+	schedulers := g.newSchedulers() // This can take seconds, in which a connected client would stop trusting its routes.
 	if options.Warmup+options.Duration > 0 {
 		// A failure only leaves the connections to the first requests, which report their own errors.
 		_ = g.checkoutClient.Connect(ctx)
@@ -46,7 +47,6 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	restoreRuntime := tuneRuntime(&options)
 	defer restoreRuntime()
-	schedulers := g.newSchedulers()
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
