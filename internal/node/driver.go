@@ -126,7 +126,9 @@ func (d *driver) runActor(start time.Time) time.Time {
 	if d.follower != nil && d.follower.ExpectsBurst() {
 		d.loop.AnnounceBurst()
 	}
-	if hadBacklog || d.receivedCount < len(d.batch) {
+	if d.receivedCount < len(d.batch) {
+		d.loop.PostponeInput() // A gateway's answers come before further requests. Its sockets get a turn after each batch.
+	} else if hadBacklog {
 		d.loop.Wake()
 	}
 	if elapsed >= message.MinStallDuration && d.logger != nil {

@@ -40,6 +40,8 @@ type Loop struct {
 	deferred, running []func()
 	// isGateOpen means that input on sockets will end the thread's wait. hasBacklog means that a read left input behind.
 	isGateOpen, hasBacklog bool
+	// isInputPostponed is set by PostponeInput.
+	isInputPostponed bool
 	// mayHaveBatch means that the Loop has batchers, and has run since its last round started.
 	mayHaveBatch bool
 	// hasGate means that the thread's epoll instance has that of sockets.
@@ -93,6 +95,13 @@ func (l *Loop) hasRounds() bool { return len(l.batchers) > 0 && !l.isBackground.
 // has started so much work that the answers to earlier work would otherwise be late.
 func (l *Loop) SuspendInput() { l.sockets.isSuspended = l.index != 0 }
 
+// PostponeInput leaves the sockets of a Loop other than the primary one unread until its flushers have run again. A flusher
+// calls it when it stops with work left. One poll can take many times as long as that flusher's step, and would starve it.
+func (l *Loop) PostponeInput() {
+	l.isInputPostponed = true
+	l.Wake()
+}
+
 // Defer runs function at the end of this iteration, after all Loops of the thread have produced their output.
 func (l *Loop) Defer(function func()) { l.deferred = append(l.deferred, function) }
 
@@ -145,6 +154,7 @@ func (l *Loop) isDue(now time.Time) bool {
 
 func (l *Loop) runPending() {
 	l.isPending.Store(false)
+	l.isInputPostponed = false
 	l.mutex.Lock()
 	l.running, l.posted = l.posted, l.running
 	l.mutex.Unlock()
@@ -176,6 +186,9 @@ func (l *Loop) runFunctions() {
 }
 
 func (l *Loop) pollSockets() {
+	if l.isInputPostponed {
+		return
+	}
 	if len(l.sockets.ready) == 0 {
 		l.sockets.wait(l.now, 0)
 	}
