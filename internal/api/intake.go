@@ -63,9 +63,14 @@ func (w *worker) runWaitingBatches(now time.Time) {
 	}
 }
 
-// addUnstartedWork counts a batch until the gateway does. A checkout's JSON has about as many bytes as its Work.
+// estimateWork takes a complete batch, whose content is only its last chunk. A checkout's JSON has about as many bytes as its Work.
+func (e *exchange) estimateWork() admission.Work {
+	return admission.Work(len(e.fullChunks)*maxBodySize + len(e.content))
+}
+
+// addUnstartedWork counts a batch until the gateway does.
 func (e *exchange) addUnstartedWork() {
-	e.unstartedWork, e.OnStart = int32(len(e.content)), e.removeUnstartedWork
+	e.unstartedWork, e.OnStart = int32(e.estimateWork()), e.removeUnstartedWork
 	e.worker.unstartedWork += admission.Work(e.unstartedWork)
 }
 

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 )
 
 func (f *fixture) countWaitingBatches() (count int) {
@@ -50,6 +53,21 @@ func TestFloodedGatewayLeavesBatchesUndecoded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnstartedWorkCoversAllChunksOfBatch(t *testing.T) {
+	const size = 3*maxBodySize + 100
+	f, submissions := newFixture(t, respondWithCommit), make(chan *gateway.Submission, 1)
+	f.backend.diverted.Store(&submissions)
+	_, err := io.WriteString(f.dial(), formatRawRequest("POST /v1/checkouts/batch", f.tokens.Admin[0], size, padBody(formatBatch("a", "b"), size)))
+	requireNoError(t, err)
+	submission, unstartedWork := <-submissions, admission.Work(0)
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { unstartedWork += w.unstartedWork })
+	}
+	expectEqual(t, "unstarted work", size, unstartedWork)
+	f.backend.answerCalls(submission.Calls)
+	submission.OnDone()
 }
 
 func TestReadThrottleResumesAtItsRateAfterLongIteration(t *testing.T) {
