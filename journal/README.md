@@ -184,6 +184,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A thousand nodes](experiments/performance/thousand-nodes.md)
 - [Three runs of five workloads](experiments/performance/three-runs-of-five-workloads.md)
 - [Ten nodes on two cores](experiments/performance/two-cores.md)
+- [Where a checkout's time goes](experiments/performance/where-the-time-goes.md)
 
 ### experiments/replication
 

@@ -42,7 +42,7 @@ var phaseNames = func() (names [phaseCount]string) {
 		clientSchedule: "client: behind schedule", requestTransfer: "client: queue, send, socket", gatewayRound: "gateway: wait for a round",
 		forwarding: "gateway: to the coordinator", admission: "admission", keyLookup: "key lookup", earlierStages: "earlier stages and attempts",
 		prepareRound: "prepare: wait for a batch", prepareTransfer: "prepare: to the participant", voting: "prepare: apply and vote",
-		voteTransfer: "prepare: votes return", checks: "checks and customer order", answering: "decision: apply, witness",
+		voteTransfer: "prepare: votes return", checks: "queues, checks, customer order", answering: "decision: apply, witness",
 		response: "response: to the API", reception: "response: send, client",
 	}
 	for i, name := range entryPhaseNames {
