@@ -54,24 +54,37 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 	}
 }
 
-// These nodes commit about 125,000 checkouts/s. After a stall their queues still grow for a while, as in an overload.
+// measureStallAtPeak pauses the nodes of a role at 88% of their capacity, and returns the following 1.2 s.
+func measureStallAtPeak(role string, stallDuration time.Duration) Summary {
+	costs := NewMeasuredVMCosts()
+	costs.SpeedRatio = 0
+	c := Start(Options{Seed: *seed, CoreCount: 2, Costs: costs, HasPipelinedRounds: true})
+	c.SetLoad(Load{Rate: stallPeakRate / 2, IsBench: true, HasRetryBudget: true})
+	c.Run(500 * time.Millisecond)
+	c.SetLoad(Load{Rate: stallPeakRate, IsBench: true, HasRetryBudget: true})
+	c.Run(1500 * time.Millisecond)
+	c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(role)...)
+	c.Run(stallDuration)
+	c.SetConditions(Conditions{}, c.SelectNodes(role)...)
+	return c.Run(1200 * time.Millisecond).Summarize()
+}
+
+const stallPeakRate = 110_000
+
+// The queues still grow for a while after the stall, as in an overload.
 func TestShortStallAtPeakShedsNothing(t *testing.T) {
-	const rate, stallDuration = 110_000, 220 * time.Millisecond
 	for _, role := range []string{config.RoleOrder, config.RolePayment} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			costs := NewMeasuredVMCosts()
-			costs.SpeedRatio = 0
-			c := Start(Options{Seed: *seed, CoreCount: 2, Costs: costs, HasPipelinedRounds: true})
-			c.SetLoad(Load{Rate: rate / 2, IsBench: true, HasRetryBudget: true})
-			c.Run(500 * time.Millisecond)
-			c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
-			c.Run(1500 * time.Millisecond)
-			c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(role)...)
-			c.Run(stallDuration)
-			c.SetConditions(Conditions{}, c.SelectNodes(role)...)
-			after := c.Run(1200 * time.Millisecond).Summarize()
-			expectSummary(t, "the next second", after, after.ShedCount == 0 && after.Max < AttemptTimeout && after.CommitRate > rate)
+			after := measureStallAtPeak(role, 220*time.Millisecond)
+			expectSummary(t, "the recovery", after, after.ShedCount == 0 && after.Max < AttemptTimeout && after.CommitRate > stallPeakRate)
 		})
 	}
+}
+
+// This backlog outlasts the clients' timeout, and their retries make it an overload.
+func TestLongerStallAtPeakShedsCheckoutsAsExpected(t *testing.T) {
+	t.Parallel()
+	after := measureStallAtPeak(config.RoleOrder, 450*time.Millisecond)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, after.ShedCount > 0, "after a stall of 450 ms: %v, expected nothing shed", after)
 }
