@@ -169,11 +169,11 @@ func checkResponse(call gateway.Call) {
 	isCorrect := call.Response.Code == schema.OK
 	if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
 		record, err := schema.DecodeRecord(call.Response.Body)
-		expectedCode := schema.OK
-		if isSoldOut(call.Request) {
-			expectedCode = schema.OutOfStock
+		isExpected := record.Code == schema.OK
+		if isSoldOut(call.Request) { // Its total exceeds the balance too, and either participant can vote first.
+			isExpected = record.Code == schema.OutOfStock || record.Code == schema.InsufficientFunds
 		}
-		isCorrect = err == nil && record.Code == expectedCode && bytes.Equal(record.Request, call.Request)
+		isCorrect = err == nil && isExpected && bytes.Equal(record.Request, call.Request)
 	}
 	if !isCorrect {
 		panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))

@@ -1,0 +1,19 @@
+package loadsim
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+)
+
+// With slow order nodes, the payment group's refusal of a sold-out cart often arrives first.
+func TestSellOutWithSlowInventoryIsAnswered(t *testing.T) {
+	t.Parallel()
+	const rate = 20_000
+	c := Start(Options{Seed: *seed})
+	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
+	c.SetLoad(Load{Rate: rate, SoldOutPercent: 97})
+	s := c.Run(time.Second).Summarize()
+	expectSummary(t, "the sell-out", s, s.CommitRate >= 0.9*rate)
+}
