@@ -35,7 +35,6 @@ type fakeBackend struct {
 	respond      respondFunc
 	callCount    atomic.Int64
 	isFlooded    atomic.Bool
-	waitingWork  atomic.Int64
 	isOverloaded atomic.Bool
 	// onSubmit, if set, runs before a submission is answered.
 	onSubmit atomic.Pointer[func(*gateway.Submission)]
@@ -87,10 +86,6 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return b.isOverloaded.Load()
 }
-func (b *fakeBackend) ObserveBatch(_ int, _, waitingWork admission.Work) {
-	b.waitingWork.Store(int64(waitingWork))
-}
-
 func (b *fakeBackend) IsFlooded(int, admission.Work) bool             { return b.isFlooded.Load() }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
 func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }

@@ -8,8 +8,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// Until the gateway or a leader has told an overload from a stall, a flood of batches waits here undecoded, which costs
-// little to keep or to refuse (journal/decisions/overload/admission.md).
+// Until a leader has told an overload from a stall, a flood of batches waits here undecoded, which costs almost nothing
+// to keep or to refuse (journal/decisions/overload/admission.md).
 
 // isOrdinaryBatch reports whether the request is expected to have the priority admission.Batch. Shoppers must not wait
 // behind larger ones.
@@ -23,16 +23,9 @@ func (w *worker) isFlooded() bool {
 	return backend.IsFlooded(w.index, precedingWork) && !backend.IsShedding(w.index, admission.Batch, 0, precedingWork)
 }
 
-// admitBatch reports whether a batch that has just arrived need not wait.
-func (w *worker) admitBatch(e *exchange) bool {
-	w.server.backend.ObserveBatch(w.index, e.estimateWork(), w.waitingWork)
-	return len(w.waitingBatches) == 0 && !w.isFlooded()
-}
-
 func (w *worker) addWaitingBatch(e *exchange) {
 	if w.retainBody(e) {
 		w.waitingBatches = append(w.waitingBatches, e.pendingRequest)
-		w.waitingWork += admission.Work(e.getBufferedSize())
 	}
 }
 
@@ -59,7 +52,6 @@ func (w *worker) runWaitingBatches(now time.Time) {
 			return
 		}
 		w.waitingBatches[0], w.waitingBatches = nil, w.waitingBatches[1:]
-		w.waitingWork -= admission.Work(r.getBufferedSize())
 		e := w.exchange.bindRequest(r)
 		if isAbandoned {
 			e.failCode(schema.Unavailable)

@@ -137,7 +137,7 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 
 // admitRequest takes a request whose body is complete.
 func (w *worker) admitRequest(e *exchange) {
-	if e.isOrdinaryBatch() && !w.admitBatch(e) {
+	if e.isOrdinaryBatch() && (len(w.waitingBatches) > 0 || w.isFlooded()) {
 		w.addWaitingBatch(e)
 	} else {
 		w.runRequest(e)

@@ -39,9 +39,8 @@ type Backend interface {
 	Submit(loopIndex int, submissions ...*gateway.Submission)
 	// IsShedding is gateway.Gateway.IsShedding.
 	IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID, precedingWork admission.Work) bool
-	// IsFlooded and ObserveBatch are those of gateway.Gateway. Only that gateway's Loop may call them.
+	// IsFlooded is gateway.Gateway.IsFlooded. Only that gateway's Loop may call it.
 	IsFlooded(loopIndex int, precedingWork admission.Work) bool
-	ObserveBatch(loopIndex int, work, waitingWork admission.Work)
 	GetStatus() control.Status
 	// IsBusy reports whether clients should reach the groups that this node leads through their followers.
 	IsBusy() bool

@@ -49,7 +49,6 @@ type worker struct {
 	unsubmitted                   unsubmittedWork
 	// waitingBatches are not yet decoded.
 	waitingBatches []*pendingRequest
-	waitingWork    admission.Work
 	delayedWrites  []delayedWrite
 	// delayedWritesDueAt is the earliest time of their next check.
 	delayedWritesDueAt time.Time

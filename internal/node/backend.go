@@ -31,10 +31,6 @@ func (n *node) IsFlooded(loopIndex int, precedingWork admission.Work) bool {
 	return n.engine.Gateways[loopIndex].IsFlooded(precedingWork)
 }
 
-func (n *node) ObserveBatch(loopIndex int, work, waitingWork admission.Work) {
-	n.engine.Gateways[loopIndex].ObserveBatch(work, waitingWork)
-}
-
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {

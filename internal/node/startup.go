@@ -152,8 +152,7 @@ func (s *startup) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	return s.node.layout.Groups[group].Members[0], 0
 }
 
-func (*startup) IsFlooded(int, admission.Work) bool               { return false }
-func (*startup) ObserveBatch(int, admission.Work, admission.Work) {}
+func (*startup) IsFlooded(int, admission.Work) bool { return false }
 
 func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return false

@@ -22,13 +22,6 @@ func (g *Gateway) IsFlooded(precedingWork admission.Work) bool {
 	return g.getCredit(admission.Batch, 0).IsFlooded(precedingWork)
 }
 
-// ObserveBatch takes each ordinary batch when it arrives. waitingWork is that of the earlier ones that are not yet decoded.
-func (g *Gateway) ObserveBatch(work, waitingWork admission.Work) {
-	if g.batchBacklog.ObserveArrival(g.clock, work, waitingWork) {
-		g.limitCredit(g.getCredit(admission.Batch, 0), false)
-	}
-}
-
 // CountPending returns the number of unanswered calls. Any goroutine may call it.
 func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
 
@@ -78,9 +71,6 @@ func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
 	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.startedAt, code != schema.Overloaded && code != schema.Unavailable
 	if isAnswered && age < admission.ClientTimeout && (p.priority == admission.Write || p.priority == admission.Batch) {
 		g.groups[p.group].timelyAt = g.now
-	}
-	if isAnswered && p.priority == admission.Batch {
-		g.batchBacklog.ObserveAnswer(p.work)
 	}
 	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
 	if p.priority >= admission.Batch {

@@ -95,7 +95,6 @@ type Gateway struct {
 	responseChunk [responseChunkSize]receivedResponse
 	groups        []*groupState
 	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
-	batchBacklog  admission.BatchBacklog
 	isIsolated    bool
 	// lastAbandonedID tells the late answer to a call that its client has left from the second answer to a recent one.
 	lastAbandonedID uint64
