@@ -49,6 +49,26 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v on 2 shared cores", wait)
 }
 
+// Three order nodes carry the load of five. They have a third of the real speed, which lowers the rate that is simulated.
+func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
+	t.Parallel()
+	const rate, maxP99, maxWait = 52_000, 100 * time.Millisecond, time.Second
+	c := Start(Options{CoreCount: 1, HasPipelinedRounds: true})
+	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
+	c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
+	c.Run(3 * time.Second) // The leaders spread.
+	before := c.Run(time.Second)
+	c.Run(maxP99)
+	c.Isolate(c.SelectNodes("a")...)
+	loss, later := c.Run(3*time.Second), c.Run(time.Second)
+	c.Run(2 * maxP99)
+	expectSummary(t, "the time before the loss", before.Summarize(), before.Summarize().P99 < maxP99)
+	expectSummary(t, "the loss", loss.Summarize(), loss.Summarize().Max <= maxWait)
+	s := later.Summarize()
+	expectSummary(t, "3 s after the loss", s, s.CommitRate >= 0.9*rate && s.ShedCount == 0)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, s.P99 >= maxP99, "a p99 of %v, 3 s after the loss", s.P99)
+}
+
 // On machines of their own, the leader is replaced: see TestSaturatedLeaderOnSlowLinkLosesItsGroups.
 func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	t.Parallel()
