@@ -197,6 +197,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
+- [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 
 ## Bugs
 
@@ -371,6 +372,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
 - [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
+- [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
 - [A lost request waited for its timer after its leader had returned](bugs/overload/late-resend-after-short-cut.md)
 - [With a round trip over 1 s, every copy of a request expired](bugs/overload/long-round-trip-expired-every-copy.md)
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
@@ -382,6 +384,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
 - [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
+- [Requests without an answer for two minutes](bugs/overload/unanswered-on-starved-cores.md)
 
 ### bugs/recovery
 

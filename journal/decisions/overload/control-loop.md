@@ -40,6 +40,9 @@ That replaces "after 32 refusals in a row", which examined four requests for eac
 The load simulator charged 500 ns including the socket, and now 300. At 500 ns, an intermediate version committed 26,300/s in its threefold test, which requires 34,000.
 The final version commits 29,800/s at that cost, against 36,200 before the control loop. The lower cost holds only for literal headers, so this is a [known issue](../../../docs/known-issues.md#costly-refusals).
 
+In a later profile of the indexed case, Huffman decoding was a third of a refusal, and the rest of the table's upkeep a quarter. The size of each new entry needs its decoded length, so a special path could save at most 40%, which leaves about 500 ns with the socket.
+Not built: announcing a table size of 0 during an overload, after which blocks could be skipped. It lengthens every admitted request too, and depends on each client's handling of that setting.
+
 ## More than a loop can refuse
 
 At ten times the rate, refusing everything takes the loop's whole share of the cores. All connections are then late, and nothing is admitted although the limit has room.
@@ -63,6 +66,7 @@ The run with waits of 16.5 s was not reproduced. Three of the causes above fit i
 With all changes, one run at 130,000/s instead of 90,000/s had a longest wait of 441 ms, and a worst other second of 135 ms.
 
 In the simulator, clients without a budget wait 1.34 to 1.44 s in four seeds, and nothing is shed at the loss. Before, the best seeds waited 1.2 s, and three of five 2.6 to 3.2 s.
+Those clients move to a follower while a leader is busy, which can be in the lost zone too. When they always retry at the leader, they waited 606 ms with the default groups, and 979 ms with one per set (one seed each).
 No healthy leader was replaced in 150 seeds of a sudden overload, against one before, which is too few to call that fixed. A saturated leader on a slow link still keeps its groups.
 
 On forty machines with 46 groups, four Go clients retried 16 times their offered rate, because each group had its own 1,600 retries per second. Beyond four groups, they now share 6,400. That was tested only in a unit test.

@@ -63,6 +63,17 @@ That release had the same rate, but sent its first window and the last 4 MiB wit
 
 The rate stays. It delays no request, and a faster one costs latency at every return of a zone. A rate that follows the spare CPU of both nodes might give both, and was not built.
 
+## Live appends
+
+Appends to a current follower were bounded only by Raft's 2 MiB per group. Simulated at 15,000/s, a follower with 10 Mbit/s had a queue of 1.8 s ahead of its heartbeats.
+
+| Option | Verdict |
+|---|---|
+| The window for all appends | Not built. A slow disk or a saturated follower would limit the quorum at a peak. |
+| The window as soon as one round trip is slow | Not built. One stall of a follower's loop would pace it, and the next commit that needs it could wait 150 ms. |
+| **The window for a follower that the quorum has passed, and that is suspect for its round trip** | The queue reached 192 ms once, and then stayed under 135 ms. The checkouts' p99 was unchanged. |
+
 ## Limits
 
-Appends to a follower that is current are not in the window, so a link that is too slow for the live load still delays heartbeats.
+- The window holds at least 75 ms of commits, so a link with a tenth of the log's rate still has a queue of 750 ms.
+- The quorum's links are exempt. Admission bounds their queues, and their delay is what replaces a leader that lacks bandwidth.
