@@ -93,3 +93,8 @@ for which every node probes every order group. They now skip it above 60 nodes. 
 - An audit by four generators of 6 cores took 20 to 140 s for 15 to 34 million orders. An order node stored 58 bytes per order of its group and a payment node 31 per charge, so ten minutes at 250,000/s need about 2.5 GB per node.
 - Four generators used 1.1 to 2 cores each at 250,000/s. Check their steal time first: one with 50% doubled its own p99.
 - Do not use `sample` on hundreds of nodes, because `/metrics` probes every order group.
+
+## Ten minutes, and operations under load
+
+**Questions, written before it.** With the changes from [a hundred machines](hundred-machines.md), do these 40 hold 250,000/s for ten minutes through a zone's cut and another's power loss?
+What do a rolling upgrade, a resize and a lost machine cost with 150 million orders, which one machine's disk and cores cannot carry at that rate?
