@@ -20,8 +20,11 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 	}{
 		"Go client":      {Load{IsBench: true, HasRetryBudget: true}, time.Second, onePerSet},
 		"default groups": {Load{IsBench: true, HasRetryBudget: true}, time.Second, config.GroupCounts{}},
-		// Two attempts can time out in the zone. The third must succeed.
-		"no retry budget": {Load{IsBench: true}, 3 * AttemptTimeout, onePerSet},
+
+		"no retry budget, at the leaders": {Load{IsBench: true, IsDirect: true}, time.Second, config.GroupCounts{}},
+		// These clients relieve a busy leader through a follower, so two attempts can time out in the zone. The third must succeed.
+		"no retry budget":                 {Load{IsBench: true}, 3 * AttemptTimeout, onePerSet},
+		"no retry budget, default groups": {Load{IsBench: true}, 3 * AttemptTimeout, config.GroupCounts{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -43,7 +46,7 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 				s := phase.Summarize()
 				expectSummary(t, phaseName, s, s.Max <= test.maxWait)
 			}
-			if longestWait := loss.Summarize().Max; !test.load.HasRetryBudget {
+			if longestWait := loss.Summarize().Max; !test.load.HasRetryBudget && !test.load.IsDirect {
 				knownissue.ExpectFailure(t, knownissue.Deterministic, longestWait > time.Second, "without a retry budget, a checkout waits for %v, expected at most 1 s", longestWait)
 			}
 			for phaseName, phase := range map[string]Phase{"3 s after the loss": afterLoss, "3 s after the return": afterReturn} {

@@ -25,7 +25,7 @@ With both, 14 runs committed 3 to 119%, and before them eight committed 1 to 162
 
 ## Not kept
 
-A gateway that detects the overload in its own undecoded batches, with the leader's detector (commit 29b7f5b7). In one trace it limited the gateway after 300 ms, and no leader shed anything.
+A gateway that detects the overload in its own undecoded batches, with the leader's detector (commit c3d2610f). In one trace it limited the gateway after 300 ms, and no leader shed anything.
 Alternating runs committed 37, 119, 67, 14, 108 and 61% with it, and 117, 5, 92, 5 and 61% without. It also spares single checkouts entirely, which the scenario does not expect.
 
 ## What remains

@@ -13,5 +13,5 @@
 **Cause.** The normal load was itself eight times what such nodes could commit. It runs until the tenfold load has ended, which took 115 s in the failed run instead of 12; a guess is that the second generator's first reads waited behind it.
 By then 500,000 checkouts were waiting, and the oldest had reached their deadline. A repetition with 20 loops drained its backlog in 100 s, and just passed.
 
-**Change.** The scenario now counts a miss, and ends, if the nodes answer less than half of its normal load. The low goodput of nodes that exceed a client's timeout at any load remains,
+**Change.** Without `--safety-only`, the scenario now counts a miss, and ends, if the nodes answer less than half of its normal load. The low goodput of nodes that exceed a client's timeout at any load remains,
 and `TestOverloadOfStarvedNodesLosesGoodputAsExpected` shows it.
