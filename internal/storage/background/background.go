@@ -19,39 +19,27 @@ const (
 	maxLag        = 200 * time.Millisecond
 )
 
-// Budget limits the number of tasks that use a processor, or the disk, at the same time.
-type Budget struct {
-	slots chan struct{}
-	disk  diskQueue
-}
+// Budget limits the number of tasks that use a processor at the same time.
+type Budget struct{ slots chan struct{} }
 
 // NewBudget returns a Budget of slotCount processors.
-func NewBudget(slotCount int) *Budget {
-	return &Budget{slots: make(chan struct{}, slotCount), disk: diskQueue{transferSize: MaxTransferSize}}
-}
-
-// Pace describes a task. Both results may change while it runs.
-type Pace struct {
-	// GetRate returns units per second.
-	GetRate     func() float64
-	GetPriority func() Priority
-}
+func NewBudget(slotCount int) *Budget { return &Budget{make(chan struct{}, slotCount)} }
 
 // Task is one goroutine's share of a Budget. A nil Task is unlimited.
 type Task struct {
-	ctx    context.Context
-	budget *Budget
-	pace   Pace
+	ctx     context.Context
+	budget  *Budget
+	getRate func() float64
 	// dueAt is when the finished steps were due.
 	dueAt     time.Time
 	yieldedAt time.Time
 }
 
-// RunTask calls work with a slot of the budget.
-func (b *Budget) RunTask(ctx context.Context, pace Pace, work func(*Task) error) error {
+// RunTask calls work with a slot of the budget. getRate returns the task's current rate, in units per second.
+func (b *Budget) RunTask(ctx context.Context, getRate func() float64, work func(*Task) error) error {
 	b.slots <- struct{}{}
 	defer func() { <-b.slots }()
-	return work(&Task{ctx: ctx, budget: b, pace: pace, dueAt: time.Now()})
+	return work(&Task{ctx: ctx, budget: b, getRate: getRate, dueAt: time.Now()})
 }
 
 // RunBlocking lends the task's slot to other tasks while operation waits for a disk, a peer or a timer.
@@ -68,7 +56,7 @@ func (t *Task) FinishStep(unitCount int) error {
 	if t == nil {
 		return nil
 	}
-	t.dueAt = t.dueAt.Add(time.Duration(float64(unitCount) / t.pace.GetRate() * float64(time.Second)))
+	t.dueAt = t.dueAt.Add(time.Duration(float64(unitCount) / t.getRate() * float64(time.Second)))
 	return t.RunBlocking(func() error {
 		if delay := time.Until(t.dueAt); delay >= minSleep {
 			return Sleep(t.ctx, delay)

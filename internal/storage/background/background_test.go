@@ -9,7 +9,7 @@ import (
 func TestTaskSpreadsItsStepsAndMakesUpForDelays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		err := NewBudget(1).RunTask(t.Context(), Pace{GetRate: func() float64 { return 100 }}, func(task *Task) error {
+		err := NewBudget(1).RunTask(t.Context(), func() float64 { return 100 }, func(task *Task) error {
 			for step := 1; step <= 100; step++ {
 				if step == 60 {
 					time.Sleep(300 * time.Millisecond)
@@ -32,10 +32,8 @@ func TestTaskSpreadsItsStepsAndMakesUpForDelays(t *testing.T) {
 func TestBlockedTaskLendsItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, hasRun := NewBudget(1), make(chan struct{}, 1)
-		_ = budget.RunTask(t.Context(), Pace{}, func(task *Task) error {
-			go func() {
-				_ = budget.RunTask(t.Context(), Pace{}, func(*Task) error { hasRun <- struct{}{}; return nil })
-			}()
+		_ = budget.RunTask(t.Context(), nil, func(task *Task) error {
+			go func() { _ = budget.RunTask(t.Context(), nil, func(*Task) error { hasRun <- struct{}{}; return nil }) }()
 			synctest.Wait()
 			if len(hasRun) > 0 {
 				t.Error("two tasks ran in one slot")

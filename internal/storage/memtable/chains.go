@@ -9,8 +9,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-// capacityPerBucket gives a chain about one row in an arena that is a quarter full, as a store's usually is.
-const capacityPerBucket = 512
+// capacityPerBucket is less than the bytes that a checkout writes, so a chain has about one row.
+const capacityPerBucket = 256
 
 // runLength hashes that differ only in their lowest byte have adjacent buckets.
 const runLength = 256

@@ -29,8 +29,8 @@ const (
 )
 
 const (
-	// transferSize is the size of sequential reads and writes.
-	transferSize    = background.MaxTransferSize
+	// transferSize is the size of sequential reads and writes. A sync of the log waits behind at most a few.
+	transferSize    = 512 << 10
 	directAlignment = 4 << 10
 )
 
@@ -93,7 +93,7 @@ func (in *input) moveWindow(f *File, offset int64) error {
 		in.transferBuffer = transferBuffers.Get().(*[transferSize]byte)
 	}
 	in.windowOffset = offset &^ (directAlignment - 1)
-	return in.task.RunRead(func() error {
+	return in.task.RunBlocking(func() error {
 		read, isWindowCached, windowSize := f.handle.readAt, false, int(min(transferSize, f.Size-in.windowOffset))
 		if in.windowEnd > 0 {
 			windowSize = min(windowSize, int(in.windowEnd-in.windowOffset))

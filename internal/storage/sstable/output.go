@@ -1,6 +1,8 @@
 package sstable
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heathmoor.example/checkoutdb/internal/storage/background"
@@ -41,40 +43,33 @@ func (o *Output) Write(data []byte) (size int, err error) {
 		size += copiedSize
 		o.bufferedSize += copiedSize
 		if o.bufferedSize == transferSize {
-			err = o.flushBuffer(transferSize)
+			err = o.task.RunBlocking(o.flushBuffer)
 		}
 	}
 	return size, err
 }
 
-// flushBuffer writes the first size bytes, and empties the buffer.
-func (o *Output) flushBuffer(size int) error {
+func (o *Output) flushBuffer() error {
+	_, err := o.handle.Write(o.buffer[:])
+	o.writtenSize += transferSize
 	o.bufferedSize = 0
-	return o.task.RunWrites(o.buffer[:size], func(part []byte) error {
-		_, err := o.handle.Write(part)
-		o.writtenSize += int64(len(part))
-		// SyncTo waits for the earlier writeback, and starts the next.
-		for i := 0; i < 2 && err == nil && !o.isDirect; i++ {
-			_, err = o.handle.SyncTo(o.writtenSize)
-		}
-		return err
-	})
+	if err == nil && !o.isDirect {
+		_, err = o.handle.SyncTo(o.writtenSize) // It only starts the writeback.
+	}
+	return err
 }
 
 // Sync makes the contents durable. No write may follow.
 func (o *Output) Sync() error {
-	alignedSize := o.bufferedSize &^ (directAlignment - 1)
-	rest := o.buffer[alignedSize:o.bufferedSize]
-	if alignedSize > 0 {
-		if err := o.flushBuffer(alignedSize); err != nil {
-			return err
-		}
-	}
 	return o.task.RunBlocking(func() error {
+		rest := o.buffer[:o.bufferedSize]
 		if o.isDirect {
-			if err := setDirectIO(o.handle, false); err != nil {
+			alignedSize := len(rest) &^ (directAlignment - 1)
+			_, err := o.handle.Write(rest[:alignedSize])
+			if err := errors.Join(err, setDirectIO(o.handle, false)); err != nil {
 				return err
 			}
+			rest = rest[alignedSize:]
 		}
 		if _, err := o.handle.Write(rest); err != nil {
 			return err

@@ -12,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
-	"heathmoor.example/checkoutdb/internal/storage/background"
-	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
 func TestRowCacheShrinksAndGrowsWithoutLosingWrites(t *testing.T) {
@@ -82,38 +80,5 @@ func TestCheckpointRateFollowsFasterBufferAndEndsOnRequest(t *testing.T) {
 			t.Errorf("isUnpaced is %t for checkpoint %d since HurryCheckpoints", isUnpaced, i)
 		}
 		getRate = store.paceCheckpoint(time.Hour)
-	}
-}
-
-func TestLateCheckpointBecomesUrgentBeforeWritesStop(t *testing.T) {
-	store := openTestStore(t, vfs.NewMem(), Options{})
-	store.isSaving = true
-	for i, step := range []struct {
-		percent          int
-		expectedPriority background.Priority
-		expectsStop      bool
-	}{{200, background.Normal, false}, {urgentLatePercent + 1, background.Urgent, false}, {maxLatePercent + 1, background.Urgent, true}} {
-		store.Put(state.Charges, formatAccountKey(i), make([]byte, store.directory.budget.bufferSize*step.percent/100-store.active.size))
-		if mustStop, priority := store.NeedsCheckpoint(), store.getCheckpointPriority(); mustStop != step.expectsStop || priority != step.expectedPriority {
-			t.Errorf("NeedsCheckpoint is %t and the priority %d at %d%%, expected %t and %d", mustStop, priority, step.percent, step.expectsStop, step.expectedPriority)
-		}
-	}
-}
-
-func TestMergesAreDeferredOnlyWhileLookupsStayCheap(t *testing.T) {
-	for _, test := range []struct {
-		table     state.Table
-		fileCount int
-		isProbed  bool
-		expected  background.Priority
-	}{
-		{state.KeyIndex, maxDeferredFileCount - 1, false, background.Deferrable}, {state.KeyIndex, maxDeferredFileCount, false, background.Urgent},
-		{state.KeyIndex, 2, true, background.Normal}, {state.Rows, 3, false, background.Normal}, {state.Charges, 1000, false, background.Deferrable},
-	} {
-		var c contents
-		c.files[test.table] = slices.Repeat([]*file{{File: new(sstable.File)}}, test.fileCount)
-		if actual := c.getMergePriority(test.table, test.isProbed); actual != test.expected {
-			t.Errorf("the priority for %+v is %d", test, actual)
-		}
 	}
 }

@@ -28,7 +28,7 @@ type writeBuffer struct {
 func (t *tree) getKeptSize() int { return t.directory.budget.bufferSize * maxKeptPercent / 100 }
 
 func (t *tree) newBuffer() *writeBuffer {
-	buffer := &writeBuffer{arena: memtable.NewArena(t.directory.budget.bufferSize * (maxLatePercent + 100) / 100)}
+	buffer := &writeBuffer{arena: memtable.NewArena(2 * t.directory.budget.bufferSize)}
 	for table := range state.TableCount {
 		buffer.tables[table] = buffer.arena.NewTable(table.GetKind())
 	}

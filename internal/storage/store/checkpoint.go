@@ -15,10 +15,6 @@ import (
 // A higher one raises the tail latency of a node without spare cores (journal/decisions/storage/checkpoint-pacing.md).
 const checkpointSpeedup = 1.3
 
-// While a checkpoint is late, the next buffer grows to maxLatePercent of its size before the replica stops applying entries.
-// From urgentLatePercent on, the checkpoint no longer takes turns at the disk (journal/decisions/storage/slow-disk.md).
-const urgentLatePercent, maxLatePercent = 250, 300
-
 // minRateWindow spans several batches of entries.
 const minRateWindow = 100 * time.Millisecond
 
@@ -29,14 +25,14 @@ func (s *Store) startBuffer(frozen *writeBuffer) {
 	s.checkpointSize = s.directory.budget.bufferSize - rand.IntN(s.directory.budget.bufferSize/4+1)
 }
 
-// NeedsCheckpoint implements state.Store.
+// NeedsCheckpoint implements state.Store. While a checkpoint is late, the buffer may exceed its size by half.
 func (s *Store) NeedsCheckpoint() bool {
 	s.activeSize.Store(int64(s.active.size))
 	s.activeEntryCount.Store(int64(s.active.tables[state.KeyIndex].CountRows() + s.active.tables[state.CustomerIndex].CountRows()))
 	if !s.isSaving {
 		return s.active.size >= s.checkpointSize
 	}
-	return s.active.size >= s.directory.budget.bufferSize*maxLatePercent/100
+	return s.active.size >= s.directory.budget.bufferSize*3/2
 }
 
 // HurryCheckpoints ends the pacing of the current checkpoint and of the next one, for which a repair or a peer waits.
@@ -106,13 +102,6 @@ func (s *Store) paceCheckpoint(fillTime time.Duration) (getRate func() float64) 
 	}
 }
 
-func (s *Store) getCheckpointPriority() background.Priority {
-	if s.isSaveUrgent.Load() || s.activeSize.Load() >= int64(s.directory.budget.bufferSize*urgentLatePercent/100) {
-		return background.Urgent
-	}
-	return background.Normal
-}
-
 // recordUsage publishes how each table was used while buffer was active. It returns how long that was.
 func (s *Store) recordUsage(buffer *writeBuffer) (duration time.Duration) {
 	duration = max(time.Since(buffer.startedAt), time.Millisecond)
@@ -129,9 +118,6 @@ func (s *Store) recordUsage(buffer *writeBuffer) (duration time.Duration) {
 func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, baseIndex uint64, spans *[state.TableCount]logSpan, getRate func() float64) error {
 	s.sorterMutex.Lock()
 	defer s.sorterMutex.Unlock()
-	if buffer.size > s.getKeptSize() {
-		defer s.sorter.Free()
-	}
 	var files []*file
 	defer func() { releaseFiles(files) }()
 	table := state.Table(0)
@@ -158,7 +144,7 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, bas
 		if err := s.initializeManifests(); err != nil {
 			return err
 		}
-		return s.directory.background.RunTask(s.ctx, background.Pace{GetRate: getRowRate, GetPriority: s.getCheckpointPriority}, writeRemainingTables)
+		return s.directory.background.RunTask(s.ctx, getRowRate, writeRemainingTables)
 	})
 	if err != nil {
 		return err

@@ -31,8 +31,6 @@ const (
 	// minTaskRate is in rows per second. All replicas merge at about the same time, so a rate far above that of the
 	// writes would make a burst of it.
 	minTaskRate = 10_000
-	// A slow disk defers the merges of a table until a lookup must consider maxDeferredFileCount files.
-	maxDeferredFileCount = 48
 )
 
 func (t *tree) isProbed(table state.Table) bool {
@@ -157,18 +155,7 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 		speedup = probedMergeSpeedup
 	}
 	getRate := func() float64 { return max(minTaskRate, speedup*float64(t.writeRates[table].Load())) }
-	getPriority := func() background.Priority {
-		v, err := t.acquireVersion(&t.current)
-		if err != nil {
-			return background.Urgent
-		}
-		defer v.release()
-		if t.isBuilding {
-			return background.Urgent
-		}
-		return v.getMergePriority(table, t.isProbed(table))
-	}
-	err = t.directory.background.RunTask(t.ctx, background.Pace{GetRate: getRate, GetPriority: getPriority}, func(task *background.Task) error {
+	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
 		output, err = t.mergeFiles(table, span, listTables(inputs), task)
 		return err
 	})
@@ -176,18 +163,6 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 		output.loadFilter(inputs)
 	}
 	return output, err
-}
-
-func (c *contents) getMergePriority(table state.Table, isProbed bool) background.Priority {
-	switch {
-	case table.GetKind() != state.RecordKind && len(c.files[table]) >= maxDeferredFileCount:
-		return background.Urgent
-	// Hidden rows would make a small mutable table count as large.
-	case isProbed || table.GetKind() == state.MutableKind && !c.isLarge(table):
-		return background.Normal
-	default:
-		return background.Deferrable
-	}
 }
 
 func listTables(files []*file) (tables []*sstable.File) {

@@ -73,8 +73,7 @@ func (t *tree) verifyFiles() error {
 	getRate := func() float64 {
 		return t.directory.budget.verificationRate / float64(max(t.directory.verificationSlowdown.Load(), 1))
 	}
-	pace := background.Pace{GetRate: getRate, GetPriority: func() background.Priority { return background.Deferrable }}
-	return t.directory.background.RunTask(t.ctx, pace, func(task *background.Task) error {
+	return t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
 		stepSize := 0
 		countBytes := func(data []byte) error {
 			stepSize += len(data)
