@@ -32,16 +32,16 @@ The disk also read 120 to 240 MB/s, for merges and verification. **No encoding h
 | **Compress the blocks of accounts and SKUs** | 21.6 to 8.2 and 46 to 13 bytes per row, for 67 and 101 ns. By those ratios it saves 100 bytes per checkout. The generator's accounts start with equal balances, so real ones gain less. |
 | S2's better encoder | 3 to 6% of the records and 7 to 10% of the log, for 1.6 and 3 times the CPU time, the latter on the leader. Rejected. |
 | Zstandard for the log | A third less, but a new format |
-| Reuse the inputs of merges instead of discarding them | It could turn at most 160 of 610 new bytes into overwrites, and deferring merges avoids most of those. Not built. |
+| Reuse the inputs of merges instead of discarding them | It could turn at most 160 of 610 new bytes into overwrites. Not built. |
 | A low I/O priority | Only some schedulers have one. Not tried. |
-| Merges that back off | Tried before, without a gain: 40 late checkpoints still ran unpaced and at once. |
-| **One transfer per node, with priorities and larger late buffers** | Below |
+| Merges that back off | Tried before, without a gain |
+| One transfer per node, with priorities and larger late buffers | Built (b7c2bca4) and removed (fa3546f9); see below. |
 
 ## One transfer at a time
 
-On a disk that serves in order, a log write waits for the bytes in flight. Forty tasks with 512 KiB are 50 ms at 400 MB/s, and ten nodes with 128 KiB are 3 ms. The log then takes what it needs, since its batches grow.
+The reasoning was that on a disk that serves in order, a log write waits for the bytes in flight. Forty tasks with 512 KiB are 50 ms at 400 MB/s, and ten nodes with 128 KiB are 3 ms. The log then takes what it needs, since its batches grow.
 Checkpoints go before merges, and on a slow disk merges pause, so that they also yield to other nodes' checkpoints. A deferred merge does not catch up afterwards, which would be the next burst.
-A late buffer may reach three times its size instead of 1.5, which is 4 s more at that rate. Before that bound a task leaves the queue, so a disk with a high latency is no worse off than before.
+A late buffer may reach three times its size instead of 1.5, which is 4 s more at that rate. Before that bound a task leaves the queue.
 
 Alternating runs of 64 s at 480,000/s on a quiet 32-core machine, unaudited, all with the compressed rows:
 
@@ -52,9 +52,25 @@ Alternating runs of 64 s at 480,000/s on a quiet 32-core machine, unaudited, all
 | With | 25/475/1,474 | 0 | 29; 8 | 36.3 | 0.6 |
 | Without | 20/983/3,095 | 129,117 | 13; 8 | 36.3 | 1.5 |
 
-The longest wait falls to a third, but the slow state lasts 24 s instead of 12, as if it ended after a number of bytes. **This rate is not sustained either way.**
+The longest wait falls to a third, but the slow state lasts 24 s instead of 12, as if it ended after a number of bytes. This rate is not sustained either way.
 
-**Costs.** Late buffers can take 336 MiB more, and a restart then replays up to six buffers.
+Six alternating runs of 40 s at 380,000/s each followed a write of 9 GiB, to meet the slow state early. One of each kind did not. All had no errors, and at most 0.6% steal time.
+
+| | p99/longest, ms | Seconds over 50 ms |
+|---|---|---|
+| With | 32/58; 73/181; 344/1,020 | 0; 11; 20 |
+| Without | 164/297; 121/214; 32/75 | 10; 16; 0 |
+
+**Removed.** It held no rate that was not held before, and its waits of 1.0 and 1.5 s, each about 10 s into the slow state, are unexplained; buffers at their bound are a guess.
+Late buffers could also take 336 MiB more, and a restart replay six of them. The calculation promised log writes of 3 ms, so the model of a queue in order is probably wrong for this disk: its host may pause all requests while it allocates.
+
+## What stands in the way
+
+At 380,000/s the p99 is 32 ms while the disk is fast. In its slow state, which lasted 12 to 24 s, the worst seconds have 60 to 270 ms, although the disk still takes all 400 MB/s.
+Three quarters of the new blocks are the stored data. Avoiding them needs files that were written once before the peak, about 26 GB for two minutes at 480,000/s, or a disk for each node. Neither was measured.
+
+Not examined: whether offsetting the replicas' merges in time would help, and the reads of the event loops in the retail mix. One run of that mix, 20 s at 200,000/s with the queue, had a p99 of 44 ms,
+and its slowest checkouts were mostly in the order leader's queues, checks and witnesses, not in the log.
 
 ## A stall of 2 s
 
