@@ -126,7 +126,13 @@ func TestGarbageDoesNotCountAsWorkOfCollections(t *testing.T) {
 	pacer.growthBytes = 0
 	pacer.mutex.Unlock()
 	const garbageBytes = 4 * maxScannedBytes
-	runtime.KeepAlive(make([]*byte, garbageBytes/8))
+	// The runtime counts an object as scannable only when its processor next needs a span, so one large object would not count.
+	const objectBytes = 4 << 10
+	var object []*byte
+	for range garbageBytes / objectBytes {
+		object = make([]*byte, objectBytes/8)
+	}
+	runtime.KeepAlive(object)
 	pacer.takeSample(maxResidentLimit, 0, true)
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
