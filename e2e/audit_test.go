@@ -246,3 +246,66 @@ func TestBenchShardsMergeAndAudit(t *testing.T) {
 		t.Fatalf("a replaced order was not reported:\n%s", merged.Audit.FormatText())
 	}
 }
+
+// Shards that scan at different times have sums that differ, although no row is wrong.
+func TestAuditMergeSeparatesWritesFromMismatches(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{GroupCounts: checkedGroupCounts})
+	store, ctx := createShop(t, c, 1000, 0), t.Context()
+	lines := newTentCheckout("", 1).Lines
+	// mergeShards calls write after the first shard, and before the second.
+	mergeShards := func(write func(), firstShardFlags ...string) (output string, err error) {
+		first, err := clustertest.RunCommand(t, slices.Concat([]string{"audit", "--shard=0/2"}, firstShardFlags)...)
+		c.RequireNoError(err)
+		write()
+		paths := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
+		for i, report := range []string{first, c.RequireCommand("audit", "--shard=1/2")} {
+			c.RequireNoError(os.WriteFile(paths[i], []byte(report), 0o600))
+		}
+		return clustertest.RunCommand(t, "audit-merge", paths[0], paths[1])
+	}
+	configFlag := "--config=" + c.GetConfigDirectory()
+	orderIDs := map[string]string{}
+	for _, test := range []struct {
+		name  string
+		write func(customerID string) error
+	}{
+		{"checkouts", func(customerID string) error {
+			order, err := store.Checkout(ctx, client.CheckoutRequest{
+				CustomerID: customerID, IdempotencyKey: "checkout", Lines: lines, Payment: client.Payment{Authorization: "auth_1", Amount: 100},
+			})
+			if err == nil {
+				orderIDs[customerID] = order.OrderID
+			}
+			return err
+		}},
+		{"holds, which involve no payment", func(customerID string) error {
+			_, err := store.CreateHold(ctx, client.HoldRequest{CustomerID: customerID, IdempotencyKey: "hold", Lines: lines, TTL: time.Hour})
+			return err
+		}},
+		{"refunds that change no stock", func(customerID string) error {
+			_, err := store.RefundPart(ctx, orderIDs[customerID], "refund", client.PartialRefund{Amount: 1})
+			return err
+		}},
+	} {
+		output, err := mergeShards(func() {
+			for i := range 20 {
+				c.RequireNoError(test.write(fmt.Sprint("customer-", i)))
+			}
+		}, configFlag)
+		if err == nil || !strings.Contains(output, audit.NotIdle) || strings.Contains(output, audit.StockImbalance) || strings.Contains(output, audit.ChargeDiffers) {
+			t.Errorf("%s between the shards gave the error %v and the output %s; expected only not_idle", test.name, err, output)
+		}
+	}
+	if output, err := mergeShards(func() {}, configFlag); err != nil {
+		t.Errorf("an idle cluster gave the error %v and the output %s; expected a clean audit", err, output)
+	}
+
+	node := c.GetConfig().Nodes[0]
+	removeHold := plantedMismatch{"holds", "status", "active", func(jsonRow) []jsonRow { return nil }}
+	proxyURL := removeHold.startProxy(t, c.GetConfig().GetAPIURL(node))
+	directory := copyCommandConfig(t, c, node.APIAddress, strings.TrimPrefix(proxyURL, "http://"))
+	if output, err := mergeShards(func() {}, "--targets", node.Name, "--config", directory); err == nil || !strings.Contains(output, audit.StockImbalance) {
+		t.Errorf("lost holds in an idle cluster gave the error %v and the output %s; expected %s", err, output, audit.StockImbalance)
+	}
+}

@@ -542,6 +542,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md) (superseded)
 - [`init` overwrote tokens](bugs/tools/init-overwrote-tokens.md)
 - [The README's `bench` ran before `dev` listened](bugs/tools/readme-bench-before-dev-listened.md)
+- [`audit-merge` reported `stock_not_conserved` for a cluster that was not idle](bugs/tools/sharded-audit-blamed-stock-for-writes.md)
 - [One node with the previous admin token failed the operator's commands](bugs/tools/stale-token-failed-commands.md)
 - [`status --wait` passed while a gateway reached no peer](bugs/tools/status-missed-cut-off-gateway.md)
 - [`status` passed while a gateway could read no account](bugs/tools/status-missed-gateways-reads.md)

@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
+	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
@@ -48,7 +49,12 @@ func (c *auditCommand) runAudit(ctx context.Context) error {
 	}
 	defer store.Close()
 	if c.Shard.Count > 0 {
-		report, err := audit.RunShard(ctx, store, c.Shard.Index, c.Shard.Count)
+		cluster, err := backup.OpenCluster(c.Flags.Config)
+		if err != nil {
+			return err
+		}
+		cluster.SelectTargets(c.Flags.isTarget)
+		report, err := audit.RunShard(ctx, store, cluster.CountCommits, c.Shard.Index, c.Shard.Count)
 		if err != nil {
 			return fmt.Errorf("the audit did not finish: %w", err)
 		}

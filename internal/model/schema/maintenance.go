@@ -208,7 +208,7 @@ type GroupState struct {
 	MaintenanceState
 	// PendingCount is the number of running transactions, or of reservations.
 	PendingCount uint64
-	// CommitCount is about the number of an order group's records, for a progress bar.
+	// CommitCount counts an order group's commits that involve a payment group. That is about the number of its records.
 	CommitCount uint64
 	IsEmpty     bool
 	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.

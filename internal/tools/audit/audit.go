@@ -40,6 +40,7 @@ const (
 	InvalidRow          = "invalid_row"
 	StockImbalance      = "stock_not_conserved"
 	MoneyImbalance      = "money_not_conserved"
+	NotIdle             = "not_idle"
 )
 
 // Mismatch is one violated invariant.

@@ -133,10 +133,12 @@ func (a *auditor) scanRows(ctx context.Context) (stock, money sums, err error) {
 		func(customerID string, amount int64) { money[a.getBucket(customerID)].Add(amount) })
 }
 
+func countConsumedUnits(sku *client.SKU) int64 { return sku.Supplied - sku.WrittenOff - sku.Stock }
+
 // visitRows checks every SKU and account, and reports what has left it.
 func (a *auditor) visitRows(ctx context.Context, addStock, addMoney func(name string, consumed int64)) (err error) {
 	a.report.SKUCount, err = scanList(ctx, a.groups["inventory"], a.client.ListSKUs, func(sku *client.SKU) {
-		addStock(sku.SKU, sku.Supplied-sku.WrittenOff-sku.Stock)
+		addStock(sku.SKU, countConsumedUnits(sku))
 		if sku.Stock < 0 || sku.Price < 0 {
 			a.addMismatch(InvalidRow, "SKU %q has stock %d and price %d", sku.SKU, sku.Stock, sku.Price)
 		}

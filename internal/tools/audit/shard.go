@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,40 @@ type ShardReport struct {
 	PairResidual  uint64 `json:"pair_residual,string"`
 	StockResidual uint64 `json:"stock_residual,string"`
 	MoneyResidual uint64 `json:"money_residual,string"`
+	// Activity is from before and after the scan.
+	Activity [2]Activity `json:"activity"`
+	// hasConcurrentWrites is set by MergeShards.
+	hasConcurrentWrites bool
+}
+
+// Activity covers all groups, and is constant in an idle cluster. A log index is not, because idle groups log too.
+type Activity struct {
+	CommitCount uint64 `json:"commit_count"`
+	// StockChecksum follows holds and their ends, which CommitCount omits.
+	StockChecksum uint64 `json:"stock_checksum,string"`
+}
+
+// CommitCounter returns the number of the cluster's commits that involve a payment group.
+type CommitCounter func(context.Context) (uint64, error)
+
+func readActivity(ctx context.Context, c *client.Client, inventoryGroups []string, countCommits CommitCounter) (Activity, error) {
+	commitCount, err := countCommits(ctx)
+	if err != nil {
+		return Activity{}, fmt.Errorf("count the commits: %w", err)
+	}
+	var checksum atomic.Uint64
+	_, err = scanList(ctx, inventoryGroups, c.ListSKUs, func(sku *client.SKU) { checksum.Add(weighQuantity(sku.SKU, countConsumedUnits(sku))) })
+	return Activity{commitCount, checksum.Load() & counterMask}, err
+}
+
+// AddDifference is AddMismatch for a comparison of a merged report's sums. It reports NotIdle instead if writes can explain it.
+func (r *ShardReport) AddDifference(kind, format string, arguments ...any) {
+	switch {
+	case !r.hasConcurrentWrites:
+		r.AddMismatch(kind, format, arguments...)
+	case !slices.ContainsFunc(r.Mismatches, func(m Mismatch) bool { return m.Kind == NotIdle }):
+		r.AddMismatch(NotIdle, "writes committed during or between the shards' scans, so their sums cannot be compared; repeat them on an idle cluster, or audit without --shard")
+	}
 }
 
 // weighQuantity multiplies by an odd hash of name, so that one row's imbalance is never zero modulo 2^53.
@@ -39,13 +74,31 @@ func (p payment) getFingerprint() uint64 {
 	return hash
 }
 
-// RunShard scans one shard's groups. No write may run until all shards have finished.
-func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int) (*ShardReport, error) {
+// RunShard scans one shard's groups. No write may run from the start of the first shard to the end of the last.
+func RunShard(ctx context.Context, c *client.Client, countCommits CommitCounter, shardIndex, shardCount int) (*ShardReport, error) {
 	startedAt := time.Now()
 	a, err := newAuditor(ctx, c, Options{})
 	if err != nil {
 		return nil, err
 	}
+	inventoryGroups := a.groups["inventory"]
+	before, err := readActivity(ctx, c, inventoryGroups, countCommits)
+	if err != nil {
+		return nil, err
+	}
+	report, err := a.scanShard(ctx, shardIndex, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	after, err := readActivity(ctx, c, inventoryGroups, countCommits)
+	if err != nil {
+		return nil, err
+	}
+	report.Activity, report.Seconds = [2]Activity{before, after}, time.Since(startedAt).Seconds()
+	return report, nil
+}
+
+func (a *auditor) scanShard(ctx context.Context, shardIndex, shardCount int) (*ShardReport, error) {
 	for kind, groups := range a.groups {
 		a.groups[kind] = nil
 		for i := shardIndex; i < len(groups); i += shardCount {
@@ -89,8 +142,11 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 	if err := scans.Wait(); err != nil {
 		return nil, err
 	}
-	a.report.RefundedCount, a.report.Seconds = refundedCount.Load(), time.Since(startedAt).Seconds()
-	return &ShardReport{a.report, shardIndex, shardCount, orderChecksum.Load(), pairs.Load(), stock.Load(), money.Load()}, nil
+	a.report.RefundedCount = refundedCount.Load()
+	return &ShardReport{
+		Report: a.report, ShardIndex: shardIndex, ShardCount: shardCount,
+		OrderChecksum: orderChecksum.Load(), PairResidual: pairs.Load(), StockResidual: stock.Load(), MoneyResidual: money.Load(),
+	}, nil
 }
 
 // MergeShards sums the reports of all shards, and adds a mismatch for each residual that is not zero.
@@ -102,6 +158,9 @@ func MergeShards(shards []*ShardReport) (*ShardReport, error) {
 			return nil, fmt.Errorf("got shard %d/%d among %d reports; expected each shard of audit --json --shard once", s.ShardIndex, s.ShardCount, len(shards))
 		}
 		isPresent[s.ShardIndex] = true
+		if first := shards[0].Activity[0]; s.Activity != [2]Activity{first, first} {
+			merged.hasConcurrentWrites = true
+		}
 		merged.OrderCount += s.OrderCount
 		merged.ChargeCount += s.ChargeCount
 		merged.RefundedCount += s.RefundedCount
@@ -119,13 +178,13 @@ func MergeShards(shards []*ShardReport) (*ShardReport, error) {
 	}
 	const advice = "; an audit without --shard names the rows, and tolerates concurrent writes"
 	if merged.PairResidual != 0 {
-		merged.AddMismatch(ChargeDiffers, "the orders and the charges differ"+advice)
+		merged.AddDifference(ChargeDiffers, "the orders and the charges differ"+advice)
 	}
 	if merged.StockResidual&counterMask != 0 {
-		merged.AddMismatch(StockImbalance, "stock differs from the unrefunded orders and active holds"+advice)
+		merged.AddDifference(StockImbalance, "stock differs from the unrefunded orders and active holds"+advice)
 	}
 	if merged.MoneyResidual&counterMask != 0 {
-		merged.AddMismatch(MoneyImbalance, "balances differ from the unrefunded charges"+advice)
+		merged.AddDifference(MoneyImbalance, "balances differ from the unrefunded charges"+advice)
 	}
 	return merged, nil
 }

@@ -248,6 +248,15 @@ func (c *Cluster) getStates(ctx context.Context) ([]schema.GroupState, error) {
 	return c.getStatesAt(ctx, func(layout.GroupID) []byte { return nil })
 }
 
+// CountCommits returns the number of commits that involve a payment group.
+func (c *Cluster) CountCommits(ctx context.Context) (commitCount uint64, err error) {
+	states, err := c.getStates(ctx)
+	for _, state := range states {
+		commitCount += state.CommitCount
+	}
+	return commitCount, err
+}
+
 // getStatesAt is getStates, with each HasPoint referring to the result of getHistoryPoint.
 func (c *Cluster) getStatesAt(ctx context.Context, getHistoryPoint func(layout.GroupID) []byte) ([]schema.GroupState, error) {
 	states := make([]schema.GroupState, len(c.layout.Groups))

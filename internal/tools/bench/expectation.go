@@ -139,8 +139,8 @@ func (r *Result) RunAudit(ctx context.Context, target client.Config) error {
 func (e *Expectation) CompareAllOrders(report *audit.ShardReport) {
 	switch {
 	case report.OrderCount < e.Orders || report.OrderCount > e.Orders+e.UnknownOrders:
-		report.AddMismatch(acknowledgedDiffers, "found %d orders, expected %d and up to %d with unknown outcome", report.OrderCount, e.Orders, e.UnknownOrders)
+		report.AddDifference(acknowledgedDiffers, "found %d orders, expected %d and up to %d with unknown outcome", report.OrderCount, e.Orders, e.UnknownOrders)
 	case report.OrderCount == e.Orders && report.OrderChecksum != e.OrderChecksum:
-		report.AddMismatch(acknowledgedDiffers, "the IDs of the %d stored orders are not those that were acknowledged", e.Orders)
+		report.AddDifference(acknowledgedDiffers, "the IDs of the %d stored orders are not those that were acknowledged", e.Orders)
 	}
 }

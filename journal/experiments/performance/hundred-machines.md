@@ -45,8 +45,8 @@ Cells are the range of p50 and the median p99 of the seconds without a transfer'
 
 The third row's machines had fast inventory leaders. Two groups per set stay limited to ten sets: an order leader used 1.0 cores at 25,000/s and 1.2 at 50,000/s, so they save little and double the inventory leaders' batches.
 
-**One audit failed, by the script's fault as far as the records show.** In the 12/5/6 run each generator began its shard when its own load ended, up to 2 s before the others' backlog of about 100,000 checkouts had.
-A sharded audit needs an idle cluster, and reported `stock_not_conserved`. Orders, charges and money matched. The data was erased before anyone looked, so that is inferred. All other audits were clean.
+**One audit failed, because it overlapped the load.** In the 12/5/6 run each generator began its shard when its own load ended, and one shard read its SKUs before the last 115,453 checkouts were acknowledged.
+It reported `stock_not_conserved`, which [local runs reproduce, and the tool now reports as `not_idle`](../../bugs/tools/sharded-audit-blamed-stock-for-writes.md). That run has no valid audit of its stock. All other audits were clean.
 
 ## What failed
 
