@@ -23,6 +23,9 @@ Reserving the memory after connecting let the client's routes expire, so the fir
 
 With both, 14 runs committed 3 to 119%, and before them eight committed 1 to 162%. **That shows no gain;** the host's noise is larger than any.
 
+On the final build, with a measured capacity, three runs committed 100, 1 and 34%. `retries/tenfold --capacity 50000` alternated with the earlier build on the same busy host: 49, 39 and 35%, against 45, 38 and 55%.
+The earlier build's generator was 0.7 to 1.2 s late in those runs, and this one's within its limit. Neither scenario ran on a quiet machine afterwards.
+
 ## Not kept
 
 A gateway that detects the overload in its own undecoded batches, with the leader's detector (commit c3d2610f). In one trace it limited the gateway after 300 ms, and no leader shed anything.
