@@ -438,6 +438,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The refund of a lost sale added stock](bugs/recovery/refund-restocked-lost-sale.md) (superseded)
 - [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md) (superseded)
 - [A repeated start forgot the previous run directory](bugs/recovery/repeated-start-forgot-previous-mark.md) (superseded)
+- [A repeated term hid missing entries](bugs/recovery/repeated-term-before-its-id.md)
 - [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
 - [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
 - [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)

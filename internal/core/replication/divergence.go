@@ -72,6 +72,31 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	})
 }
 
+// rejectUnprovenAppend makes a later leader resend from the commit index, if its append follows an entry of a term in which
+// this replica knows no commit. Such a term has no history ID yet, so two histories can have that position after different
+// entries (journal/bugs/recovery/repeated-term-before-its-id.md).
+func (g *raftGroup) rejectUnprovenAppend(m *pb.Message) bool {
+	previous := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	// The resent entries can take several appends.
+	if previous.Term == m.GetTerm() || !g.acknowledged.IsBefore(raftlog.Position{Term: m.GetTerm(), Index: previous.Index}) {
+		return false
+	}
+	committed := g.log.getEnds().committed
+	if previous.Term <= committed.Term || !g.log.contains(previous) {
+		return false
+	}
+	g.routeRaftMessage(&pb.Message{
+		Type: pb.MsgAppResp.Enum(), To: m.From, Term: m.Term, Index: m.Index, Reject: new(true), RejectHint: &committed.Index, LogTerm: &committed.Term,
+	})
+	return true
+}
+
+func (g *raftGroup) observeOwnAcknowledgement(m *pb.Message) {
+	if position := (raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}); !m.GetReject() && g.acknowledged.IsBefore(position) {
+		g.acknowledged = position
+	}
+}
+
 func (g *raftGroup) stopDivergedReplica() {
 	g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.state.Commit)
 	g.startRecovery()

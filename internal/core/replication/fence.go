@@ -89,12 +89,18 @@ func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
 
 // resetStaleMatchIndex undoes an acknowledgement from before the fence that arrived after it. Raft never probes below
 // the match index, so it would answer each rejection with the same append, without pause.
+// The same holds for entries of earlier terms, whose acknowledgement a restarted follower has forgotten; see rejectUnprovenAppend.
 func (g *raftGroup) resetStaleMatchIndex(rejection *pb.Message) {
+	if !g.isLeader() {
+		return
+	}
 	id := rejection.GetFrom()
-	if f := &g.peers[id-1].fence; f.isCommitted && g.isLeaderInTerm(f.position.Term) {
-		if match := g.getMatchIndex(id); rejection.GetIndex() <= match && match < f.position.Index {
-			g.resetProgress(id)
-		}
+	f, match := &g.peers[id-1].fence, g.getMatchIndex(id)
+	matchTerm, err := g.log.Term(match) // Without that entry the leader has committed it, which its heartbeats tell the follower.
+	isBeforeFence := f.isCommitted && g.isLeaderInTerm(f.position.Term) && match < f.position.Index
+	isBeforeTerm := err == nil && g.isLeaderInTerm(rejection.GetTerm()) && matchTerm < rejection.GetTerm()
+	if rejection.GetIndex() <= match && (isBeforeFence || isBeforeTerm) {
+		g.resetProgress(id)
 	}
 }
 

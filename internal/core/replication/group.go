@@ -42,6 +42,8 @@ type raftGroup struct {
 	// role, leaderID and leaderTerm are as of the last Ready.
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
+	// acknowledged has the latest term in which this process has accepted an append, and the highest index that it has acknowledged then.
+	acknowledged raftlog.Position
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
 	deliveredIndex         uint64
 	lastTickDeliveredIndex uint64
