@@ -14,3 +14,6 @@ The simulator's random faults never had two histories. `TestRandomDiskHistories`
 | A group waited for a member without the record of a rollback | Any such member blocked the recovery | It blocks only if its log differs | Seed 2964 at that time |
 
 Cost: about 30 bytes per election in each checkpoint, and one log entry when a stream opens after a participant's election.
+
+Later, 10,000 new seeds had two failures. One was [a divergence](../../bugs/recovery/repeated-term-before-its-id.md). In seed 930002764, the run gave up a third member of one set
+within 2 s, while the first still awaited its second snapshot. The group rightly waited with `empty_disks`, and the run ignored that advice. It now names all three, and keeps every check.

@@ -324,7 +324,15 @@ func (d *diskFaults) giveUpLateMember(excluded []*sim.Node) {
 	d.Tracef("give up %v", members[0])
 	swapDisk(members[0], sim.NewDisk(members[0].Hosted).DiskImage, true)
 	d.RestartNodes(true, members[1:]...)
-	d.RunRecoverQuorum(time.Second, members[0])
+	lost := slices.DeleteFunc(slices.Clone(members), func(n *sim.Node) bool { return n != members[0] && !hasDamagedReplica(n) })
+	if len(lost) < sim.QuorumSize { // Otherwise two earlier late members have yet to catch up, and status asks for all three.
+		lost = members[:1]
+	}
+	d.RunRecoverQuorum(time.Second, lost...)
 	members[0].StartProcess()
 	d.Counters["late members given up"]++
+}
+
+func hasDamagedReplica(n *sim.Node) bool {
+	return slices.ContainsFunc(n.Hosted, func(group *layout.Group) bool { return n.GetStatus(group.ID).IsDamaged })
 }
