@@ -23,4 +23,6 @@ and the follower compares those entries. It replaces those of another term, and 
 So it skipped the check in the term that it had stored at its start, which left the bug for a restart just after its vote. Now the leader forgets such an acknowledgement too.
 A leader of the earlier binary does not, and repeats its append until the others have committed that entry.
 
-**Tests.** `TestRepeatedTermDoesNotHideMissingEntries` and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms` each fail without their half of the fix.
+**Second path.** The entries that a follower forwards to a pre-candidate bypassed the check, as an independent reviewer (a model) showed. Such a member now gets none, so a longer log wins that election.
+
+**Tests.** `TestRepeatedTermDoesNotHideMissingEntries` and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms` fail without any one part of the fix.

@@ -14,6 +14,12 @@ import (
 // Old disks elect a lagging member in a term that the latest disks have used. Its fences end at the index of that term's
 // first entry on the latest disks, where neither history has a new ID yet.
 func TestRepeatedTermDoesNotHideMissingEntries(t *testing.T) {
+	t.Run("in a leader's append", func(t *testing.T) { runRepeatedTerm(t, 0) })
+	t.Run("in forwarded entries", func(t *testing.T) { runRepeatedTerm(t, 2*time.Second) })
+}
+
+// For campaignDelay after the latest disks' return, only the lagging members campaign.
+func runRepeatedTerm(t *testing.T, campaignDelay time.Duration) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		const group = sim.PaymentGroup
 		s.CheckpointLogBytes, s.CheckpointInterval = 1<<20, time.Hour // A snapshot would replace the rows.
@@ -58,11 +64,15 @@ func TestRepeatedTermDoesNotHideMissingEntries(t *testing.T) {
 		s.RunFor(time.Second)
 		sim.RequireEqual("the lagging member's term and last index", [2]uint64{lagging[0].GetStatus(group).Term, getLastIndex()}, [2]uint64{repeatedTerm, firstIndex})
 
-		s.Held, s.Network.Intercept = nil, nil
+		s.Network.Intercept = func(m message.Message) bool {
+			return sim.IsRaftMessage(m, group, pb.MsgPreVote) && slices.Contains(holders, s.Nodes[m.From.Node])
+		}
 		for _, n := range holders {
 			swapDisk(n, latest[n], true)
 			n.StartProcess()
 		}
+		s.RunFor(campaignDelay)
+		s.Held, s.Network.Intercept = nil, nil
 		s.RunFor(5 * time.Second)
 		for _, n := range lagging {
 			isCurrent := n.Process.Stores[group].Hash == holders[0].Process.Stores[group].Hash
