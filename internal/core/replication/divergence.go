@@ -72,23 +72,37 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	})
 }
 
-// rejectUnprovenAppend makes a later leader resend from the commit index, if its append follows an entry of a term in which
-// this replica knows no commit. Such a term has no history ID yet, so two histories can have that position after different
-// entries (journal/bugs/recovery/repeated-term-before-its-id.md).
+// findUnprovenStart returns the position before the term of p, if the log has p and that term has no history ID up to there.
+// Two histories can then have p after different entries (journal/bugs/recovery/repeated-term-before-its-id.md).
+func (l *memoryLog) findUnprovenStart(p raftlog.Position) (start raftlog.Position, isUnproven bool) {
+	if !l.contains(p) {
+		return p, false
+	}
+	for start = p; start.Term == p.Term; start.Term, _ = l.Term(start.Index) { // That index is within the log.
+		if start.Index == l.base.Index {
+			return p, false
+		}
+		if data := l.entries[start.Index-l.base.Index-1].Data; len(data) > 0 && !isFence(data) {
+			return p, false
+		}
+		start.Index--
+	}
+	return start, true
+}
+
+// rejectUnprovenAppend makes a later leader resend such a term, so that detectDivergence and Raft compare its entries.
 func (g *raftGroup) rejectUnprovenAppend(m *pb.Message) bool {
-	previous := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	// The resent entries can take several appends.
-	if previous.Term == m.GetTerm() || !g.acknowledged.IsBefore(raftlog.Position{Term: m.GetTerm(), Index: previous.Index}) {
+	if m.GetLogTerm() == m.GetTerm() || !g.acknowledged.IsBefore(raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}) {
 		return false
 	}
-	committed := g.log.getEnds().committed
-	if previous.Term <= committed.Term || !g.log.contains(previous) {
-		return false
+	start, isUnproven := g.log.findUnprovenStart(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	if isUnproven {
+		g.routeRaftMessage(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), To: m.From, Term: m.Term, Index: m.Index, Reject: new(true), RejectHint: &start.Index, LogTerm: &start.Term,
+		})
 	}
-	g.routeRaftMessage(&pb.Message{
-		Type: pb.MsgAppResp.Enum(), To: m.From, Term: m.Term, Index: m.Index, Reject: new(true), RejectHint: &committed.Index, LogTerm: &committed.Term,
-	})
-	return true
+	return isUnproven
 }
 
 func (g *raftGroup) observeOwnAcknowledgement(m *pb.Message) {

@@ -32,6 +32,11 @@ func encodeHistoryEntry(previousID, nextID uint64) []byte {
 
 func isHistoryEntry(data []byte) bool { return bytes.HasPrefix(data, historyEntryPrefix) }
 
+func isFence(data []byte) bool {
+	ids, hasPrefix := bytes.CutPrefix(data, historyEntryPrefix)
+	return hasPrefix && bytes.Equal(ids[:historyIDSize], ids[historyIDSize:])
+}
+
 // startHistory bypasses the Proposer, so it starts no round, for which the requests after a failover would have to wait.
 func (r *Replica) startHistory() {
 	data := encodeHistoryEntry(r.getLastPoint().ID, r.Random.Uint64())

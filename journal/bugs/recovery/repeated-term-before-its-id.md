@@ -8,10 +8,11 @@ The latest disks returned, and the two lagging members then followed them withou
 **Cause.** A leader changes the history ID only after its first entry has committed. One log had that first entry at index 61. The other had its own at 57,
 and four fences, which repeat the ID. So both had term 7, index 61 and the earlier ID, and Raft's check of the previous entry passed.
 
-**Fix.** A follower rejects a later leader's append that follows an entry of a term in which it knows no commit. The leader then resends from the follower's commit index,
-and the follower compares those entries. It replaces those of another term, and stays out if one has the same position and other data. No message has changed.
+**Fix.** A position is *unproven* if its term has only its first entry and fences up to there. A follower rejects a later leader's append that follows such a position.
+The leader then resends that term, and the follower compares the entries. It replaces uncommitted ones of another term, and stays out if one has the same position and other data.
+No member forwards entries after such a position. No message has changed.
 
-**Cost.** One round trip, for a follower whose previous leader failed before that follower learned of its first commit.
+**Cost.** One round trip, for a follower whose previous leader failed before that follower had its ID.
 
 | Rejected | Why |
 |---|---|
@@ -19,10 +20,15 @@ and the follower compares those entries. It replaces those of another term, and 
 | Fences change the ID | The leader's own change names the ID that it has applied, so replicas of the earlier binary would find a divergence. |
 | Changing the append's term, so that Raft rejects it | The changed term could match an entry that Raft has not yet emitted. |
 
-**First version.** Raft answers a rejection at or below an acknowledged index with the same append, without end, and a follower forgets its acknowledgements at a restart.
-So it skipped the check in the term that it had stored at its start, which left the bug for a restart just after its vote. Now the leader forgets such an acknowledgement too.
-A leader of the earlier binary does not, and repeats its append until the others have committed that entry.
+**Earlier versions.** An independent reviewer (a model) broke the last two in the simulator.
 
-**Second path.** The entries that a follower forwards to a pre-candidate bypassed the check, as an independent reviewer (a model) showed. Such a member now gets none, so a longer log wins that election.
+| Version | Fault |
+|---|---|
+| No check in the term that the follower had stored at its start | It left the bug for a restart just after the vote. The reason was that Raft answers a rejection at or below an acknowledged index with the same append, without end. The leader now forgets such an acknowledgement. |
+| Only a leader's appends were checked | Entries that a follower forwards to a pre-candidate bypassed the check. |
+| A position was unproven if the follower knew no commit of its term | Two latest disks can know that commit and lack the ID. The old disks' longer log then won, and they followed it. |
 
-**Tests.** `TestRepeatedTermDoesNotHideMissingEntries` and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms` fail without any one part of the fix.
+**Limits.** A leader of the earlier binary does not forget the acknowledgement. If a follower restarts just after acknowledging an unproven position, that leader repeats its append until its term ends.
+A term whose start has left the log is not checked. Both are from reading the code, and no run has shown either.
+
+**Tests.** `TestRepeatedTermDoesNotHideMissingEntries`, whose four cases fail without the fix, and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms`.

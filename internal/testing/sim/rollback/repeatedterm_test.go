@@ -11,76 +11,107 @@ import (
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-// Old disks elect a lagging member in a term that the latest disks have used. Its fences end at the index of that term's
-// first entry on the latest disks, where neither history has a new ID yet.
-func TestRepeatedTermDoesNotHideMissingEntries(t *testing.T) {
-	t.Run("in a leader's append", func(t *testing.T) { runRepeatedTerm(t, 0) })
-	t.Run("in forwarded entries", func(t *testing.T) { runRepeatedTerm(t, 2*time.Second) })
+// repeatedTerm has a checkout on the latest disks of holders, which then start a term. Their old disks elect a lagging member
+// in the same term. Its fences reach that term's first index on the latest disks, where neither history has a new ID yet.
+type repeatedTerm struct {
+	// lacksID keeps that term's ID from the followers among the holders. extraFenceCount lengthens the lagging members' logs.
+	lacksID         bool
+	extraFenceCount uint64
+	// For campaignDelay after the latest disks' return, only the lagging members campaign.
+	campaignDelay time.Duration
+
+	holders, lagging []*sim.Node
+	term, firstIndex uint64
 }
 
-// For campaignDelay after the latest disks' return, only the lagging members campaign.
-func runRepeatedTerm(t *testing.T, campaignDelay time.Duration) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		const group = sim.PaymentGroup
-		s.CheckpointLogBytes, s.CheckpointInterval = 1<<20, time.Hour // A snapshot would replace the rows.
-		s.RestartNodes(false, s.ListMembers(group)...)
-		old := s.CopyGroup(group)
-		members := s.CommitOnQuorum(group, "key")
-		holders, lagging := members[:sim.QuorumSize], members[sim.QuorumSize:]
-		lastTerm := s.Groups[group].Term
-		s.HoldMessages(func(m message.Message) bool { // A split vote would skip a term.
-			return sim.IsRaftMessage(m, group, pb.MsgPreVote) && m.From.Node != holders[0].ID
+func TestRepeatedTermDoesNotHideMissingEntries(t *testing.T) {
+	for name, test := range map[string]repeatedTerm{
+		"in a leader's append":       {},
+		"in forwarded entries":       {campaignDelay: 2 * time.Second},
+		"below a follower's commit":  {lacksID: true, extraFenceCount: 6},
+		"forwarded below its commit": {lacksID: true, extraFenceCount: 6, campaignDelay: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScript(t, func(s *sim.Scenario) {
+				r := test
+				s.CheckpointLogBytes, s.CheckpointInterval = 1<<20, time.Hour // A snapshot would replace the rows.
+				s.RestartNodes(false, s.ListMembers(sim.PaymentGroup)...)
+				old := s.CopyGroup(sim.PaymentGroup)
+				r.startTermOnLatestDisks(s)
+				s.HasSeveralHistories = true
+				latest := map[*sim.Node]sim.DiskImage{}
+				for _, n := range r.holders {
+					latest[n] = swapDisk(n, old.Images[n], true)
+				}
+				r.repeatTermOnOldDisks(s)
+				r.returnLatestDisks(s, latest)
+				r.requireOneHistory(s)
+			})
 		})
-		s.RestartNodes(false, holders...)
-		s.RunFor(time.Second)
-		firstIndex := uint64(len(s.Groups[group].Committed))
-		for s.Groups[group].Committed[firstIndex-2].Term > lastTerm {
-			firstIndex--
-		}
-		repeatedTerm := s.Groups[group].Committed[firstIndex-1].Term
+	}
+}
 
-		s.HasSeveralHistories = true
-		latest := map[*sim.Node]sim.DiskImage{}
-		for _, n := range holders {
-			latest[n] = swapDisk(n, old.Images[n], true)
-		}
-		s.Held = nil
-		s.HealFaults()
-		s.HoldMessages(func(m message.Message) bool {
-			return sim.IsRaftMessage(m, group, pb.MsgApp) && slices.Contains(holders, s.Nodes[m.To.Node])
-		})
-		s.RestartNodes(false, holders...)
-		getLastIndex := func() uint64 { return lagging[0].Process.Logs[group].LastIndex }
-		laggingIndex := getLastIndex()
-		s.RunUntil("a leader among the lagging members", func() bool { return getLastIndex() > laggingIndex })
-		for index := getLastIndex(); index < firstIndex; index = getLastIndex() {
-			s.RestartNodes(true, holders[0])
-			s.RunUntil("a fence", func() bool { return getLastIndex() > index })
-		}
-		for _, n := range holders {
-			n.StopProcess(true)
-		}
-		s.RestartNodes(false, lagging...)
-		s.RunFor(time.Second)
-		sim.RequireEqual("the lagging member's term and last index", [2]uint64{lagging[0].GetStatus(group).Term, getLastIndex()}, [2]uint64{repeatedTerm, firstIndex})
+func getPaymentLogEnd(n *sim.Node) uint64 { return n.Process.Logs[sim.PaymentGroup].LastIndex }
 
-		s.Network.Intercept = func(m message.Message) bool {
-			return sim.IsRaftMessage(m, group, pb.MsgPreVote) && slices.Contains(holders, s.Nodes[m.From.Node])
+func (r *repeatedTerm) startTermOnLatestDisks(s *sim.Scenario) {
+	members, history := s.CommitOnQuorum(sim.PaymentGroup, "key"), &s.Groups[sim.PaymentGroup]
+	r.holders, r.lagging, r.firstIndex = members[:sim.QuorumSize], members[sim.QuorumSize:], getPaymentLogEnd(members[0])+1
+	s.HoldMessages(func(m message.Message) bool {
+		if sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgApp) {
+			return r.lacksID && uint64(len(history.Committed)) >= r.firstIndex
 		}
-		for _, n := range holders {
-			swapDisk(n, latest[n], true)
-			n.StartProcess()
-		}
-		s.RunFor(campaignDelay)
-		s.Held, s.Network.Intercept = nil, nil
-		s.RunFor(5 * time.Second)
-		for _, n := range lagging {
-			isCurrent := n.Process.Stores[group].Hash == holders[0].Process.Stores[group].Hash
-			sim.RequireEqual("whether a lagging member has the group's rows or stays out", isCurrent || n.IsExcluded(), true)
-			if n.IsExcluded() {
-				s.RestartOnEmptyDisks(n)
-			}
-		}
-		s.RequireSold(1)
+		return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) && m.From.Node != r.holders[0].ID // A split vote would skip a term.
 	})
+	s.RestartNodes(false, r.holders...)
+	s.RunUntil("the term's first commit", func() bool { return uint64(len(history.Committed)) >= r.firstIndex })
+	s.RunFor(200 * time.Millisecond)
+	r.term, s.Held = history.Committed[r.firstIndex-1].Term, nil
+}
+
+func (r *repeatedTerm) repeatTermOnOldDisks(s *sim.Scenario) {
+	s.HealFaults()
+	s.HoldMessages(func(m message.Message) bool {
+		return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgApp) && slices.Contains(r.holders, s.Nodes[m.To.Node]) ||
+			sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) && m.From.Node != r.lagging[0].ID
+	})
+	s.RestartNodes(false, r.holders...)
+	n, endIndex := r.lagging[0], r.firstIndex+r.extraFenceCount
+	for index := getPaymentLogEnd(n); index < endIndex; index = getPaymentLogEnd(n) {
+		s.RunUntil("the first entry, or a fence", func() bool { return getPaymentLogEnd(n) > index })
+		if r.holders[0].StopProcess(true); getPaymentLogEnd(n) < endIndex {
+			r.holders[0].StartProcess()
+		}
+	}
+	for _, holder := range r.holders {
+		holder.StopProcess(true)
+	}
+	s.RestartNodes(false, r.lagging...)
+	s.RunFor(time.Second)
+	sim.RequireEqual("a lagging member's term and last index", [2]uint64{n.GetStatus(sim.PaymentGroup).Term, getPaymentLogEnd(n)}, [2]uint64{r.term, endIndex})
+}
+
+func (r *repeatedTerm) returnLatestDisks(s *sim.Scenario, latest map[*sim.Node]sim.DiskImage) {
+	s.HoldMessages(func(m message.Message) bool {
+		return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) && slices.Contains(r.holders, s.Nodes[m.From.Node])
+	})
+	for _, n := range r.holders {
+		swapDisk(n, latest[n], true)
+		n.StartProcess()
+	}
+	s.RunFor(r.campaignDelay)
+	s.Held, s.Network.Intercept = nil, nil
+	s.RunFor(5 * time.Second)
+}
+
+func (r *repeatedTerm) requireOneHistory(s *sim.Scenario) {
+	hashes := map[uint64]bool{}
+	for _, n := range s.ListMembers(sim.PaymentGroup) {
+		if !n.IsExcluded() {
+			hashes[n.Process.Stores[sim.PaymentGroup].Hash] = true
+		}
+	}
+	sim.RequireEqual("the number of different states among the members that are not excluded", len(hashes), 1)
+	s.RestartOnEmptyDisks(r.lagging...)
+	s.RestartNodes(false, r.holders...)
+	s.RequireSold(1)
 }
