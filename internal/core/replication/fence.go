@@ -96,7 +96,7 @@ func (g *raftGroup) resetStaleMatchIndex(rejection *pb.Message) {
 	}
 	id := rejection.GetFrom()
 	f, match := &g.peers[id-1].fence, g.getMatchIndex(id)
-	matchTerm, err := g.log.Term(match) // Without that entry the leader has committed it, which its heartbeats tell the follower.
+	matchTerm, err := g.log.Term(match) // Without that entry, Raft sends a snapshot.
 	isBeforeFence := f.isCommitted && g.isLeaderInTerm(f.position.Term) && match < f.position.Index
 	isBeforeTerm := err == nil && g.isLeaderInTerm(rejection.GetTerm()) && matchTerm < rejection.GetTerm()
 	if rejection.GetIndex() <= match && (isBeforeFence || isBeforeTerm) {

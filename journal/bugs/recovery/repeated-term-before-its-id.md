@@ -29,6 +29,7 @@ No member forwards entries after such a position. No message has changed.
 | A position was unproven if the follower knew no commit of its term | Two latest disks can know that commit and lack the ID. The old disks' longer log then won, and they followed it. |
 
 **Limits.** A leader of the earlier binary does not forget the acknowledgement. If a follower restarts just after acknowledging an unproven position, that leader repeats its append until its term ends.
-A term whose start has left the log is not checked. Both are from reading the code, and no run has shown either.
+The check is skipped for a leader of the repeated term itself, for entries that the earlier binary forwards, and if the term's start has left the log.
+A hint below the leader's log costs an unneeded snapshot. All these are from reading the code, and no run has shown one.
 
 **Tests.** `TestRepeatedTermDoesNotHideMissingEntries`, whose four cases fail without the fix, and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms`.
