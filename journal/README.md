@@ -422,6 +422,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The record of a loss omits the writes of an abandoned history (open)](bugs/recovery/loss-omitted-abandoned-history.md) (superseded)
 - [A rollback of the order group removed its record of a loss](bugs/recovery/loss-record-rolled-back.md) (superseded)
 - [The retry of a lost refund restocks a second time (open)](bugs/recovery/lost-refund-restocked-twice.md) (superseded)
+- [A lost target is requested again too late](bugs/recovery/lost-target-after-stall.md)
 - [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
 - [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
 - [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md) (superseded)

@@ -1,0 +1,16 @@
+# A lost target is requested again too late
+
+**Found by** `TestSeedRange`, with seed 1110003980. It was the only such failure in over 120,000 new seeds of that test, and was not shown on real processes.
+
+**Symptom.** A set without faults had no leader for 33 s. No answer was wrong.
+
+**Cause.** Four rebooted members took their target from the fifth, whose full disk had not stored its last entries. That one then lost power, so no log reached the target.
+They request a new one after 80 ticks of the failure detector's clock, whose tick follows the last two log writes, up to 1 s. Their disks had just stalled for 0.4 s,
+and a member that waits for its target writes nothing, so that measurement never ended.
+
+**Open.** Neither fix was tried, because both change the timeouts that let [uniformly slow disks](../../decisions/replication/failure-detector.md) elect a leader, and this was found after the last change.
+
+- Let a write's duration expire, or repeat an empty write while the clock is slow.
+- Request the target again when the member that reported it has a new incarnation.
+
+**Test.** `TestLostTargetAfterDiskStallDelaysRecoveryAsExpected` (an expected failure).
