@@ -17,7 +17,7 @@ Commit 90159694. Both audits were clean. Groups are order, inventory and payment
 |---|---|---|---|
 | 12/3/5 | 400,000; 25 | 29; 139; 2,050 | 47 to 70 ms in calm seconds. Ten leaders went on trial in 7 s. |
 | 12/3/5 | 600,000; 40 | 50; 2,458; 5,616 | 13 s of backlog after two transfers |
-| 24/3/10 | 600,000; 90 | 40; 131; 3,193 | One payment group moved between two members twelve times |
+| 24/3/10 | 600,000; 90 | 40; 131; 3,193 | One payment group moved between two members nine times |
 | 24/3/10 | 400,000; 60 | 42; 92; 444 | Streams wait for their replies from 24 order groups on, for 9 ms instead of 3 |
 | 24/3/10 | 800,000; 15 | 150; 6,881; 9,911 | 769,000/s committed |
 
@@ -38,10 +38,10 @@ Cells are the range of p50 and the median p99 of the seconds without a transfer'
 
 | Machines; groups; rate | A batch per round | **Wait while batches queue** | Wait for each reply |
 |---|---|---|---|
-| 40; 10/1/4; 250,000/s | 27-36; 58 | 26-29; 46 | 26-30; 46 |
-| 100; 12/5/6; 600,000/s | 35-49; 89 | 31-33; 62 | 31-40; 76 |
-| 100; 12/3/5; 600,000/s | 26-45; 88 | 27-31; 92 | 27-31; 83 |
-| 100; 24/3/10; 600,000/s | 70-166; 283 | | 35-45; 100 |
+| 40; 10/1/4; 250,000/s | 27-36; 56 | 26-29; 46 | 26-30; 46 |
+| 100; 12/5/6; 600,000/s | 35-49; 89 | 31-33; 62 | 31-40; 84 |
+| 100; 12/3/5; 600,000/s | 26-40; 88 | 27-31; 92 | 28-31; 89 |
+| 100; 24/3/10; 600,000/s | 70-166; 285 | | 35-55; 109 |
 
 The third row's machines had fast inventory leaders. Two groups per set stay limited to ten sets: an order leader used 1.0 cores at 25,000/s and 1.2 at 50,000/s, so they save little and double the inventory leaders' batches.
 
