@@ -98,3 +98,20 @@ for which every node probes every order group. They now skip it above 60 nodes. 
 
 **Questions, written before it.** With the changes from [a hundred machines](hundred-machines.md), do these 40 hold 250,000/s for ten minutes through a zone's cut and another's power loss?
 What do a rolling upgrade, a resize and a lost machine cost with 150 million orders, which one machine's disk and cores cannot carry at that rate?
+
+Commit ae48230c, default groups, one run. No request failed. Audits after the ten minutes and at the end found exactly the 150,625,000 and 212,250,000 acknowledged orders, in 245 and 351 s.
+[Scaling](../../../docs/operating/scaling.md#measured-rates) has the totals: no wait reached 1 s, and a p99 of 50 ms was missed, at 64. Of 600 seconds, 350 were over 50 ms, and the median one was at 52.
+Followers lost 2% to steal time in the median and 15% at most, and the generators up to 13%. Each generator's own p99 was 61 to 70 ms.
+
+| Worst seconds | Event | p99, ms | Longest, ms |
+|---|---|---|---|
+| 196, 197 | Zone a is cut off | 557; 377 | 746 |
+| 396, 397 | Zone b loses power | 582; 360 | 841 |
+| 84; 182; 473, 474; 533, 534 | No fault | 145 to 279 | 455 |
+
+Neither return is among them.
+
+- **The roll's 2 s** came when the first zone left the old binary. The inventory group changed its leader in the same second, but the cause is not established. The other five steps cost at most 0.43 s.
+- **The resize was refused at first,** correctly: disks of 8 GiB had about 5.6 free, and needed 5.7. The data moved to larger disks, one zone at a time. The load paused for 13 s between its two rates.
+  Each order step's progress bar stood at its end for half of the step, while the copy went on from about 90 to 190 million rows.
+- **The replacement** sent two snapshots of 1.7 GB. One started again twice, because its group changed its leader, which cost 64 of the 118 s.

@@ -55,4 +55,58 @@ It reported `stock_not_conserved`, which [local runs reproduce, and the tool now
 - **A successor that committed nothing for 7 s** at 50,000/s, at a full core with 40% system and 17% steal time, is not explained. Throttled processes on one machine kept committing.
   **Fourth run:** would one order group at 60,000/s on 15 machines show it? With a later build, which gives the heap more room, three takeovers cost 1.1, 0.4 and 0.15 s. The first had 22,000 page faults in 3 s, and a flat profile.
 
-**Last run.** Does the release sustain 600,000/s for two minutes? It repeats 12/5/6 too, with a proper audit.
+## Last run
+
+**Question, written before it.** Does the release sustain 600,000/s for two minutes? It repeats 12/5/6 too, with a proper audit.
+
+Commit a39f363c. Both audits were clean, with exactly the 86.5 and 73.5 million acknowledged orders. The median follower had 0.5% steal time, the 90th percentile 5 to 9%, and the worst 40%.
+
+| Groups; rate; seconds | p50; p99; longest, ms | Median second's p99 | Worst ten seconds | Transfers for speed |
+|---|---|--:|---|--:|
+| **12/3/5; 600,000; 120** | 36; 108; 731 | 90 | 164 to 381 ms | 1 |
+| 12/3/5; 400,000; 30 | 30; 61; 152 | 60 | 63 to 75 ms | 0 |
+| 12/5/6; 600,000; 120 | 36; 124; 3,323 | 82 | 172 to 3,113 ms, in two backlogs | 3 |
+
+## Where the time goes
+
+**The limit** is eight one-way trips of 1.1 ms, the shortest that the trace shows, and two syncs of 0.7 ms: 10.2 ms. The median is 3.5 times that at 600,000/s, and 2.8 times on 40 machines at 250,000/s.
+The machines used about 81 of their 200 cores, 37 of them in the nodes. Evenly spread, that cost would allow 1.5 million/s, twice the most that the first run committed.
+
+One trace of 5 s from each full-size run, with the checkouts of one generator. At 600,000/s that was a slow one, whose p50 was 43 ms instead of the run's 36.
+Cells are the means, in ms, of the typical checkouts (p45 to p55) and of the slowest 1%. The fourth column has the row's longest step by machine, at 600,000/s.
+
+| Phase | [40 machines](forty-machines.md#ten-minutes-and-operations-under-load), 250,000/s | 100 machines, 600,000/s | Median machine; 90%; last | Limit |
+|---|--:|--:|--:|--:|
+| Generator, network, and the socket until a round reads it | 7.0; 6.6 | 8.2; 27.4 | 7.0; 7.6; 7.9 | 1.1 |
+| From a forwarding follower to the leader, and back | 2.8; 4.3 | 4.6; 8.3 | 2.3; 3.8; 3.8 | 0 |
+| Admission, key lookup and checks | 0.3; 0.3 | 0.7; 1.1 | 0.4; 0.9; 1.1 | 0 |
+| The prepare waits for a batch | 4.8; 18.2 | 5.1; 11.1 | 5.3; 6.6; 6.7 | 0 |
+| To the participant, and the votes back | 4.2; 6.1 | 4.9; 10.0 | 2.7; 3.8; 3.8 | 2.2 |
+| The participant's round, threads and apply | 3.7; 8.4 | 2.9; 4.1 | 0.8; 1.6; 1.6 | 0 |
+| The prepare's quorum; by machine, its sync | 4.0; 5.0 | 3.8; 3.8 | 0.8; 1.2; 3.9 | 2.9 |
+| The decision's round, threads and apply | 0.9; 1.1 | 2.3; 7.5 | 1.1; 2.2; 2.2 | 0 |
+| The decision's quorum; by machine, its sync | 3.0; 3.4 | 3.5; 5.8 | 0.8; 2.4; 3.2 | 2.9 |
+| The response, and the generator | 3.8; 8.1 | 6.7; 20.8 | | 1.1 |
+| **Total** | **34.5; 61** | **42.8; 100** | | **10.2** |
+
+| At 600,000/s, % of the time | Median machine | 90% | Last |
+|---|--:|--:|--:|
+| The main thread computes | 18 | 32 | 49 |
+| It sends | 7 | 17 | 24 |
+| It waits for a round's answers | 61 | 78 | 83 |
+| It waits for input | 8 | 44 | 65 |
+| A log sync runs, beside that | 23 | 36 | 66 |
+| The process waits for a core, in % of one | 11 | 67 | 112 |
+| Steal time | 0 | 4 | 46 |
+
+Each cell is a quantile by itself, so columns do not add up.
+
+**The last ones.** At 600,000/s, 35% of the slowest checkouts lost most in that generator, a slower machine. The largest other causes were order leaders with more work than room: 9 to 25% idle,
+with threads that waited 94 to 196% of a core behind the tunnel, a collection or each other. On 40 machines, at least 74% waited for others: their batch was held for the one inventory leader's reply. Neither trace had a fault.
+
+## What stands in the way
+
+- **Packets.** A leader's machine spends 0.7 of its 1.3 cores outside the node, where the tunnel runs. So shorter rounds gain nothing, and the waits for batches, about 10 ms in all, are the cheaper choice.
+- **Leaders are 65 to 75% busy while followers are at 35%.** Two groups per set did not divide that, because most of it is per round. Forwarding moves work to followers, for two more hops.
+- **A cold successor.** In the third run, 14 changes of an order leader at 50,000/s caused four backlogs of 2 to 9 s. Placement now makes few, but a failure still does.
+- **Steal time.** A tenth of the machines lose over 5%, and every checkout passes through at least a generator, a forwarder and three leaders.
