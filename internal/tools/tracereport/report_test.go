@@ -12,6 +12,9 @@ import (
 
 const orderGroup, paymentGroup, orderLeader, paymentLeader = 0, 1, 0, layout.ReplicaCount
 
+// checkoutGapMilliseconds is the time from one response to the next request.
+const checkoutGapMilliseconds = 100
+
 // testCluster has ten machines, whose clocks differ by multiples of a second.
 type testCluster struct {
 	recorders [2 * layout.ReplicaCount]trace.Recorder
@@ -60,7 +63,7 @@ func (c *testCluster) recordCheckout(number uint64, paymentSyncMilliseconds int)
 			c.recordAfter(milliseconds, node, event)
 		}
 	}
-	record(100, orderLeader, trace.RequestRead)
+	record(checkoutGapMilliseconds, orderLeader, trace.RequestRead)
 	record(0, orderLeader, trace.RequestArrived, trace.RequestAdmitted, trace.PrepareQueued, trace.BatchSent)
 	record(3, paymentLeader, trace.BatchReceived)
 	c.recordEntry(paymentLeader, paymentGroup, number, paymentSyncMilliseconds)
@@ -71,21 +74,30 @@ func (c *testCluster) recordCheckout(number uint64, paymentSyncMilliseconds int)
 	record(0, orderLeader, trace.RequestAnswered, trace.ResponseWritten)
 }
 
-func TestReportFindsTheSlowMemberAcrossClocks(t *testing.T) {
+func startTestCluster() *testCluster {
 	c := &testCluster{now: time.Unix(1000, 0)}
 	for node := range c.recorders {
 		c.recorders[node].Start(c.now.Add(getClockOffset(node) - time.Minute))
 	}
-	for number := range uint64(99) {
-		c.recordCheckout(1+number, 2)
-	}
-	c.recordCheckout(100, 12)
-	var traces []*trace.Trace
+	return c
+}
+
+func (c *testCluster) stopRecorders() (traces []*trace.Trace) {
 	for node := range c.recorders {
 		id, name := layout.NodeID(node), fmt.Sprint("node-", node)
 		traces = append(traces, &trace.Trace{Node: &id, Name: name, Hostname: name, GroupKinds: []string{"order", "payment"}})
 		c.recorders[node].Stop(traces[node])
 	}
+	return traces
+}
+
+func TestReportFindsTheSlowMemberAcrossClocks(t *testing.T) {
+	c := startTestCluster()
+	for number := range uint64(99) {
+		c.recordCheckout(1+number, 2)
+	}
+	c.recordCheckout(100, 12)
+	traces := c.stopRecorders()
 	report, err := Format(traces)
 	if err != nil {
 		t.Fatal(err)
