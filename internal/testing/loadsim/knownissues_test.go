@@ -127,3 +127,38 @@ func TestCostlyRefusalsLoseGoodputAsExpected(t *testing.T) {
 	share := measureOverloadGoodput(t, costs)
 	knownissue.ExpectFailure(t, knownissue.Deterministic, share < minOverloadGoodputShare, "the overload committed %.2f of the sustained rate", share)
 }
+
+// The simulator has no cold start. Its successor is slowed by the system and steal time of a measured one, and the
+// control is not. These clients send to the leader: those that relieve it through followers stay within maxWait.
+func TestSlowedSuccessorDelaysCheckoutsAsExpected(t *testing.T) {
+	t.Parallel()
+	const rate, systemShare, stealShare, slowdownDuration, maxWait = 50_000, 0.4, 0.17, 3 * time.Second, time.Second
+	measureWait := func(slowdown float64) time.Duration {
+		costs := NewMeasuredVMCosts()
+		costs.SpeedRatio = 0
+		groups := config.GroupCounts{OrderGroups: 1, InventoryGroups: 1, PaymentGroups: 1}
+		c := Start(Options{Seed: *seed, OrderNodeCount: 10, CoreCount: 2, Costs: costs, HasPipelinedRounds: true, GroupCounts: groups})
+		c.SetLoad(Load{Rate: rate, IsBench: true, IsDirect: true, HasRetryBudget: true})
+		c.Run(1500 * time.Millisecond)
+		failedLeader := c.GetLeader(0)
+		c.PowerOff(failedLeader)
+		takeover := c.Run(leaderPollInterval)
+		for c.GetLeader(0) == failedLeader {
+			if takeover.End = c.Run(leaderPollInterval).End; takeover.End-takeover.Start > maxWait {
+				t.Fatalf("group 0 has no new leader after %v", maxWait)
+			}
+		}
+		successor := c.GetLeader(0)
+		c.SetConditions(Conditions{Slowdown: slowdown}, successor)
+		takeover.End = c.Run(slowdownDuration).End
+		c.SetConditions(Conditions{}, successor)
+		later := c.Run(time.Second).Summarize()
+		expectSummary(t, "the second after the slowdown", later, later.CommitRate >= 0.9*rate && later.Max < maxWait)
+		return takeover.Summarize().Max
+	}
+	if wait := measureWait(1); wait > AttemptTimeout {
+		t.Errorf("a wait of %v without a slowdown, expected at most %v", wait, AttemptTimeout)
+	}
+	wait := measureWait(1 / (1 - systemShare - stealShare))
+	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v with a slowed successor, expected at most %v", wait, maxWait)
+}

@@ -54,6 +54,8 @@ It reported `stock_not_conserved`, which [local runs reproduce, and the tool now
 - **Wrong guess: order leaders are the limit at 600,000/s.** They were the busiest after transfers only.
 - **A successor that committed nothing for 7 s** at 50,000/s, at a full core with 40% system and 17% steal time, is not explained. Throttled processes on one machine kept committing.
   **Fourth run:** would one order group at 60,000/s on 15 machines show it? With a later build, which gives the heap more room, three takeovers cost 1.1, 0.4 and 0.15 s. The first had 22,000 page faults in 3 s, and a flat profile.
+  **In the load simulator,** a successor that is 2.3 times slower for 3 s (those 57% of its time) raises the longest wait after a power failure from 0.30 to 1.5 s if clients send directly to it.
+  With relief through followers, it rises only from 0.24 to 0.34 s. So the slowdown alone does not explain the 7 s.
 
 ## Last run
 
