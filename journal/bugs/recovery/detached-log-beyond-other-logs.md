@@ -24,3 +24,5 @@ so two histories can have the same ID and term at different entries.
 **Cost.** One more field in a checkpoint request.
 
 **Limit.** The group still waits if the detached log starts so early in a term that no other member has applied that leader's ID.
+Seed 1110020737 later waited too: two detached logs started after entry 52, a third disk was empty, and an intact member had acknowledged that entry without storing its commit.
+Presumably a detached log without entries has no leader to compare. It stays open as `TestThreeLostStoresWaitForUnknownCommitAsExpected`.

@@ -1,6 +1,6 @@
 # A lost target is requested again too late
 
-**Found by** `TestSeedRange`, with seed 1110003980. It was the only such failure in over 120,000 new seeds of that test, and was not shown on real processes.
+**Found by** `TestSeedRange`, with seed 1110003980. It was the only such failure in over 100,000 new seeds of that test, and was not shown on real processes.
 
 **Symptom.** A set without faults had no leader for 33 s. No answer was wrong.
 
