@@ -196,6 +196,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
+- [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 
