@@ -72,4 +72,4 @@ Four needed two to six random targets, since concurrent writes can make a corrup
 | 22 further runs on builds in between, with 3.5 million requests and 731 faults | No violation. They had overlapping faults, 14 gateways, 25 order groups, 4 million accounts, an offered 130,000 checkouts/s, or the race detector. |
 
 **Unexplained.** On starved nodes, `created_at` preceded the key's first attempt by up to 616 ms, probably because clock readings were delayed. That could decline a cart just after a sale opens.
-The check of declines allows 250 ms and saw none, and 16 pauses of an idle leader across an opening showed no lag. One run with the race detector reported `recovery_stalled`, and recovered by itself.
+The check of declines allows 250 ms and saw none, and 16 pauses of an idle leader across an opening showed no lag. One run with the race detector reported `recovery_stalled` while it waited for a log entry, as did three with corrupt disks after a broken snapshot stream. All recovered by themselves.
