@@ -78,3 +78,17 @@ Both seeds pass at d14c9ce with these two patches.
 One of 100,000 seeds ended with a group that waited for `trust-disk` with only two damaged disks. After a corrupt frame, the search for later frames bounded their sequence
 numbers by their offset in their own file, which is too low in the next segment. The log continued at 28 although frame 40 existed, and its next start took that frame for a lost write.
 A wider bound alone took payload for a header in one of 200 crash tests, so a frame beyond the old bound must continue its predecessor's checksum.
+
+## The fourth release's seeds
+
+Each batch was of new seeds, from all eight random tests. The last one took about 350 core-minutes.
+
+| Code | Seeds | Failures |
+|---|--:|---|
+| 7cddca29 | 14,900 | None |
+| ae48230c | 100,000 | [A divergence](../../bugs/recovery/repeated-term-before-its-id.md), which is fixed |
+| Two partial fixes of it | 17,000, and unfinished ranges | [An error of the test](random-disk-histories.md) |
+| 9dd9ecb9 | 100,000 | Two waits that stay open: [a lost target](../../bugs/recovery/lost-target-after-stall.md), and [three lost stores](../../bugs/recovery/detached-log-beyond-other-logs.md) |
+
+The last batch had 58,000 seeds of `TestSeedRange`, 30,000 of disk histories and rollbacks, 5,000 with mixed versions, 4,000 with moving leaders and 3,000 with resizes.
+Both of its failures also occur on ae48230c. Each large batch found something new, so a further one probably would.
