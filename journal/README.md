@@ -169,6 +169,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Busy leaders](experiments/performance/busy-leaders.md)
 - [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
 - [CPU per checkout](experiments/performance/cpu-cost.md)
+- [Figures of earlier builds](experiments/performance/earlier-figures.md)
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [Forty machines of 2 cores](experiments/performance/forty-machines.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)

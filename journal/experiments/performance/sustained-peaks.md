@@ -1,6 +1,6 @@
 # Peak rates that short runs held were not sustained (open)
 
-Seven workloads ran on a5169e8a in three rounds, on a fresh and otherwise idle 32-vCPU machine whose memory was not touched first. The [manual](../../../docs/reference/performance.md#workloads) has the figures.
+Seven workloads ran on a5169e8a in three rounds, on a fresh and otherwise idle 32-vCPU machine whose memory was not touched first. [Another entry](earlier-figures.md) has the figures.
 No release ran beside them, and 6 ms between zones was not measured again.
 
 | Workload | Goal | Met |

@@ -1,7 +1,7 @@
 # Three runs of five workloads
 
 Each of the day's changes had passed its workload once. This repeated five of them on 288baef5, on an otherwise idle 32-vCPU machine.
-40 GiB were touched and freed first, because a fresh machine's first load had always been slow. The [manual](../../../docs/reference/performance.md#workloads) has the figures.
+40 GiB were touched and freed first, because a fresh machine's first load had always been slow.
 
 | Workload | Goal | Met |
 |---|---|---|

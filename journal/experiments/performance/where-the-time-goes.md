@@ -15,7 +15,55 @@ The load simulator records the same events. Its first run showed a bug in the re
 A checkout needs two quorum round trips in series, the prepare and the decision, and each quorum includes another zone: 2 x (2 ms + a sync of 0.4 ms) = 4.8 ms.
 A client that does not route adds the round trip to the leaders' zone for six nodes of ten, so its median is 6.8 ms.
 
-## The first table
+## The table
+
+Ten nodes and the generator on a quiet 32-core machine, one trace each. Cells are the means, in ms, of the typical checkouts (p45 to p55) and of the slowest 1%.
+The two middle columns are 25 s of audited runs on fa3546f9. The outer two are short, unaudited, and of earlier builds with a disk queue that was removed since; the first had 4% steal time.
+[A hundred machines](hundred-machines.md#where-the-time-goes) have a table of their own.
+
+| Phase | Standard, 500,000/s | Standard, 350,000/s | Retail, 200,000/s | Standard, 15,000/s | Limit |
+|---|--:|--:|--:|--:|--:|
+| Client's queue and socket | 1.8; 3.6 | 1.8; 2.5 | 2.1; 2.8 | 1.7; 4.0 | 0 |
+| Gateway, admission and key lookup | 1.2; 5.4 | 0.7; 1.4 | 1.0; 2.3 | 0.2; 0.4 | 0 |
+| Earlier attempts, queues for stock, and checks | 0.1; 0.2 | 0.1; 0.1 | 0.0; 2.6 | 0.0; 0.0 | 0 |
+| Three waits for a round | 2.8; 9.3 | 2.9; 4.4 | 3.5; 6.0 | 0.5; 1.8 | 0 |
+| To the members and back, twice | 6.7; 9.0 | 5.3; 6.5 | 5.5; 6.6 | 5.3; 5.8 | 4.0 |
+| Waits for the previous sync | 1.0; 1.8 | 0.4; 7.2 | 0.6; 1.8 | 0.1; 0.1 | 0 |
+| Two syncs | 2.9; 4.1 | 1.4; 7.5 | 1.4; 2.6 | 0.8; 1.0 | 0.8 |
+| Between coordinator, participant and Raft; applies; a decline's witness | 4.6; 12.9 | 2.4; 5.3 | 2.7; 11.6 | 0.9; 1.8 | 0 |
+| Response | 2.5; 7.1 | 1.4; 3.7 | 3.0; 4.4 | 0.5; 1.0 | 0 or 2.0 |
+| **Total** | **23.6; 53** | **16.4; 39** | **19.8; 41** | **9.9; 15.8** | **4.8 or 6.8** |
+| The payment vote was the last, % | 57 | 75 | 30 | 82 | |
+| An order entry is synced on one, three and all five replicas, p50 | | 1.2, 3.3, 4.2 | 1.1, 3.5, 5.3 | 0.6, 3.1, 12.7 | 0.4, 2.4, 2.4 |
+| The same, p99 | | 6.2, 8.9, 12.3 | 4.5, 7.0, 20.2 | 1.8, 4.6, 24.3 | |
+| A prepare's sync by node: half of them, 90%, the last | 1.5, 3.4, 3.5 | 0.8, 1.9, 2.4 | 0.8, 2.1, 2.3 | 0.4, 0.6, 0.6 | 0.4 |
+| Order leader: cores in user and system mode, and in the run queue | 7.0, 1.2, 1.5 | 5.3, 1.2, 0.8 | 4.0, 1.2, 0.6 | 0.5, 0.2, 0.1 | |
+| Its thread with Raft computes, sends, waits, % | 33, 34, 34 | 36, 28, 36 | 43, 42, 15 | 45, 12, 43 | |
+| Its other threads compute, send, wait for answers, wait for input, % | 46, 1, 25, 28 | 41, 1, 39, 18 | 45, 1, 54, 0 | None | |
+| An order follower's thread, the same | 54, 8, 30, 8 | 47, 9, 25, 19 | 56, 14, 31, 0 | 7, 3, 2, 87 | |
+| A log sync is in progress on the order leader; on a follower, % | 92; 80 | 87; 77 | 80; 76 | 24; 10 | |
+| Idle cores, % | 30 | 45 | 40 | 92 | |
+| Why the slowest were last | The leaders' garbage collections | The disk, on any node | 53% lost most after the commit, where a decline waits for its witness | Half waited in the socket for a late round | |
+
+The fifth replica is late on purpose below the peak, because its [appends are deferred](../../decisions/replication/deferred-appends.md). A leader completes a quorum only when its own sync is slow, so it is last by node.
+
+## The remaining distance
+
+Three runs of each workload alternated with the third release, 47213b0. The [manual](../../../docs/reference/performance.md#workloads) has ours. The present generator drove both, and the release's runs were not audited.
+Its rates are the ones that it had held before, and no search for either build's highest rate was made. Its runs with a duration were shorter than ours.
+
+| Workload | Goal | Result | 47213b0: rate; p99 in ms | Cost against the limit | What stands in the way |
+|---|---|---|---|---|---|
+| Standard | 600,000/s | **Missed:** 350,000/s | 300,000/s; 41, 40, 44 | 40 µs against about 9; 414 MB/s against a disk that sustains 400 to 550 in new blocks | The one disk. Then five replicas that each apply and merge everything. |
+| Retail | 200,000/s, and twice the release | The rate is met; 1.5 times | 135,000/s; 38, 39, 38 | 74 µs, as in the release; 333 MB/s | The disk, and the leader's thread with Raft, which is 85% busy |
+| Sell-out | 100,000/s, and twice the release | Met; 2.25 times | 80,000/s, 15 s; 49, 45, 48 | A p50 of 24 ms against 9 for three quorums and a forwarding hop | A decline's third round |
+| A core per node | 120,000/s | 2 of 3 | 50,000/s, 15 s; 71, 36, 48 | 48 µs against about 9 | The miss was a fresh machine's first run, with 5.1% steal time, and 13 slow seconds. Its cause was not examined. |
+| A paused zone | At 90,000/s no wait of 1 s, and then a p99 of 100 ms | 2 of 3; the miss had 106 ms | 40,000/s; met in 1 of 3, with waits up to 1,487 ms | Waits of 417 to 471 ms against an election timeout of 200 | The p99 of a run was 70 to 97 ms, against 49 to 56 on a5169e8a. Host and code were not told apart. |
+| Two cores | 60,000/s | **Missed:** 50,000/s in 1 of 3 | 30,000/s, 8 s; 29, 34, 28 | 35 µs, where the goal needs 28 | CPU time. At 55,000/s on a shared machine, each node waited 0.8 to 1.5 s per second in the run queue. |
+| 15,000/s | A p50 of 10 ms on 1.5 cores | **Missed:** 10.2 to 10.8 ms on 2.1 to 2.2 | 8 s; p50 16.1 to 16.9 on 1.5 to 1.7 cores | 4.8 ms on 0.85 cores | Each round's wake-ups and syncs. Without overlap it takes 29% less CPU time and 1.8 ms more. |
+| 6 ms between zones | A p50 of 25 ms | 2 of 3; the miss had 25.1 | 8 s; p50 32.0 to 32.5 | 18.8 ms for two quorums and a forwarding hop | Waits for rounds, by the other traces; this one was not traced |
+
+## The first table, with a slow disk
 
 Ten nodes and the generator on a **shared** 32-core machine, at real-time priority, while other jobs used its disk. c4bb1b44, one trace of 10 s each, at most 0.5% steal time, no audit.
 Cells are the means, in ms, of the typical checkouts (p45 to p55) and of the slowest 1%.
