@@ -33,6 +33,8 @@ Alternating runs committed 37, 119, 67, 14, 108 and 61% with it, and 117, 5, 92,
 
 ## What remains
 
+**These fixes did not raise the goodput.** On a quiet machine, c5970628 committed 45, 74 and 60% of 75,000 to 83,000/s, with a generator at most 0.4 s late. Earlier builds had 52 to 74%, with one that was 2 to 3 s late.
+
 A collapse sustains itself through connections. The load includes 5,400 reads/s over HTTP/1.1. Once they are slow, each needs a new connection, and each timeout closes one.
 In a profile of that state, accepting and adopting connections took 30% of the two cores, the Go scheduler 12% and applying 7%. A healthy start had 0, 3 and 32%.
 Not tried: accepting in the event loop, which would save the runtime's registration and the duplicated descriptor; and a client that dials more slowly while nothing is answered.

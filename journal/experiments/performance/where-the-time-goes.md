@@ -58,7 +58,7 @@ Its rates are the ones that it had held before, and no search for either build's
 | Retail | 200,000/s, and twice the release | The rate is met; 1.5 times | 135,000/s; 38, 39, 38 | 74 µs, as in the release; 333 MB/s | The disk, and the leader's thread with Raft, which is 85% busy |
 | Sell-out | 100,000/s, and twice the release | Met; 2.25 times | 80,000/s, 15 s; 49, 45, 48 | A p50 of 24 ms against 9 for three quorums and a forwarding hop | A decline's third round |
 | A core per node | 120,000/s | 2 of 3 | 50,000/s, 15 s; 71, 36, 48 | 48 µs against about 9 | The miss was a fresh machine's first run, with 5.1% steal time, and 13 slow seconds. Its cause was not examined. |
-| A paused zone | At 90,000/s no wait of 1 s, and then a p99 of 100 ms | 2 of 3; the miss had 106 ms | 40,000/s; met in 1 of 3, with waits up to 1,487 ms | Waits of 417 to 471 ms against a leader timeout of 175 | The p99 of a run was 70 to 97 ms, against 49 to 56 on a5169e8a. Host and code were not told apart. |
+| A paused zone | At 90,000/s no wait of 1 s, and then a p99 of 100 ms | 2 of 3; the miss had 106 ms | 40,000/s; met in 1 of 3, with waits up to 1,487 ms | Waits of 417 to 471 ms against a leader timeout of 175 | The p99 of a run was 70 to 97 ms, against 49 to 56 on a5169e8a. Alternating runs point to the host: 176, 83 and 110 ms on 7cddca29 (met in 2 of 3), and 80, 72 and 150 ms on c5970628 (3 of 3, longest waits 399 to 496 ms), without steal time. |
 | Two cores | 60,000/s | **Missed:** 50,000/s in 1 of 3 | 30,000/s, 8 s; 29, 34, 28 | 35 µs, where the goal needs 28 | CPU time. At 55,000/s on a shared machine, each node waited 0.8 to 1.5 s per second in the run queue. |
 | 15,000/s | A p50 of 10 ms on 1.5 cores | **Missed:** 10.2 to 10.8 ms on 2.1 to 2.2 | 8 s; p50 16.1 to 16.9 on 1.5 to 1.7 cores | 4.8 ms on 0.85 cores | Each round's wake-ups and syncs. Without overlap it takes 29% less CPU time and 1.8 ms more. |
 | 6 ms between zones | A p50 of 25 ms | 2 of 3; the miss had 25.1 | 8 s; p50 32.0 to 32.5 | 18.8 ms for two quorums and a forwarding hop | Waits for rounds, by the other traces; this one was not traced |
