@@ -17,8 +17,12 @@ import (
 // Version is a cluster version. Zero is invalid.
 type Version uint16
 
-// Initial covers everything that existed when versions were introduced, and so the data of all earlier releases.
-const Initial Version = 1
+const (
+	// Initial covers everything that existed when versions were introduced, and so the data of all earlier releases.
+	Initial Version = 1
+	// Second covers what was added after the release 67b5aa4f.
+	Second Version = 2
+)
 
 // Range is the versions from Min to Max, inclusive.
 type Range struct {
@@ -27,7 +31,7 @@ type Range struct {
 }
 
 // Supported is the range of this binary. A release must support the Max of the previous one.
-var Supported = Range{Min: Initial, Max: Initial}
+var Supported = Range{Min: Initial, Max: Second}
 
 // Contains reports whether v is in r.
 func (r Range) Contains(v Version) bool { return r.Min <= v && v <= r.Max }
