@@ -15,12 +15,15 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
-var previousRelease = flag.String("previous-release", "upgrade-base", "the Git revision of the release with the cluster version golden.Released")
+var previousRelease = flag.String("previous-release", "67b5aa4f", "the Git revision of the release with the cluster version golden.Released")
 
 func buildPreviousRelease(t *testing.T) (binaryPath string) {
 	directory := t.TempDir()
 	archive, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "checkoutdb")
 	if _, err := clustertest.RunProgram(t.Context(), clustertest.GetModuleRoot(t), "git", "archive", "--output", archive, *previousRelease); err != nil {
+		if os.Getenv("CI") != "" {
+			t.Fatalf("CI is set, but this checkout lacks the previous release %s: %v", *previousRelease, err)
+		}
 		t.Skipf("this checkout lacks the previous release: %v", err)
 	}
 	for _, command := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-buildvcs=false", "-o", binaryPath, "./cmd/checkoutdb"}} {

@@ -14,6 +14,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/history"
@@ -192,6 +193,11 @@ func TestMetadataGroupOnOldDisksAdoptsTopologyOfSpare(t *testing.T) {
 	c.checkHistory()
 }
 
+var (
+	nextVersion        = version.Supported.Max + 1
+	nextVersionRefusal = fmt.Sprintf("cluster version %d is active, but this binary supports %v", nextVersion, version.Supported)
+)
+
 // buildNextRelease returns a binary that also supports the next cluster version.
 func buildNextRelease(t *testing.T) string {
 	directory, root := t.TempDir(), clustertest.GetModuleRoot(t)
@@ -217,7 +223,7 @@ func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	}
 	c := startCheckedCluster(t, clustertest.Options{Binary: link})
 	c.startWorkload()
-	requireCommandOutput(c, "Cluster version 1 is active", "finalize-upgrade")
+	requireCommandOutput(c, fmt.Sprintf("Cluster version %d is active", version.Supported.Max), "finalize-upgrade")
 	c.installInZones(link, next, "a", "b")
 	clustertest.WaitUntil(t, "finalize-upgrade names the old nodes", func() error {
 		if output, err := c.RunCommand("finalize-upgrade"); err == nil || !strings.Contains(err.Error(), "error: order-3, payment-3 must be upgraded") {
@@ -231,20 +237,20 @@ func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 		_, err := c.RunCommand("finalize-upgrade")
 		return err
 	})
-	waitForLog(c, "payment-3", "cluster_version=2")
+	waitForLog(c, "payment-3", fmt.Sprint("cluster_version=", nextVersion))
 
 	// The old commands would leave out a new table.
-	requireCommandError(t, c.Cluster, "cluster version 2 is active", "backup", "--out", t.TempDir())
+	requireCommandError(t, c.Cluster, nextVersionRefusal, "backup", "--out", t.TempDir())
 	old := detachMachine(c, "payment-3")
 	_, err := clustertest.RunCommand(t, "dump", "--data", filepath.Join(old.directory, "data"), "--out", t.TempDir())
-	if !strings.Contains(fmt.Sprint(err), "cluster version 2 is active") {
+	if !strings.Contains(fmt.Sprint(err), nextVersionRefusal) {
 		t.Errorf("the old dump command returned the error %v, expected a refusal", err)
 	}
-	if oldNode := old.startNode(); oldNode.WaitForExit() != 1 || !strings.Contains(oldNode.ReadOutput(), "cluster version 2 is active, but this binary supports version 1") {
+	if oldNode := old.startNode(); oldNode.WaitForExit() != 1 || !strings.Contains(oldNode.ReadOutput(), nextVersionRefusal) {
 		t.Fatalf("the old binary printed:\n%s", oldNode.ReadOutput())
 	}
 	c.RequireNoError(os.RemoveAll(filepath.Join(old.directory, "data")))
-	old.startNode().WaitForOutput("both need cluster version 2")
+	old.startNode().WaitForOutput(fmt.Sprint("both need cluster version ", nextVersion))
 	c.waitForProgress()
 	c.checkHistory()
 }
@@ -305,7 +311,7 @@ func TestNewClusterStartsAtHighestVersionOfItsBinary(t *testing.T) {
 	_, err := clustertest.RunProgram(t.Context(), "", buildNextRelease(t), "init", "--topology", topologyPath, "--out", directory)
 	c.RequireNoError(err)
 	_, err = clustertest.RunCommand(t, "node", "--config", directory, "--name", "order-1", "--data", t.TempDir())
-	if expected := "cluster.toml: cluster version 2 is active, but this binary supports version 1"; !strings.Contains(fmt.Sprint(err), expected) {
+	if expected := "cluster.toml: " + nextVersionRefusal; !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("the error is %v, expected %q", err, expected)
 	}
 }

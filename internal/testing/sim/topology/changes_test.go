@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -71,9 +72,14 @@ func TestMemberThatMajorityHearsIsNotReplaced(t *testing.T) {
 
 func TestUpgradeIsFinalizedOnlyAfterLastNode(t *testing.T) {
 	sim.RunTopologyScenario(t, func(s *sim.Scenario) {
+		nextVersion := version.Supported.Max + 1
+		s.RunFor(4 * time.Second)
+		if _, err := s.ChangeTopology(metadata.FinalizeUpgrade); err != nil {
+			sim.Failf("activate cluster version %d: %v", version.Supported.Max, err)
+		}
 		upgrade := func(nodes ...*sim.Node) {
 			for _, n := range nodes {
-				n.Versions.Max = 2
+				n.Versions.Max = nextVersion
 				s.RestartNodes(false, n)
 				requireCheckout(s, fmt.Sprint("after ", n))
 			}
@@ -87,7 +93,7 @@ func TestUpgradeIsFinalizedOnlyAfterLastNode(t *testing.T) {
 		upgrade(last, s.Client)
 		finalized, err := s.ChangeTopology(metadata.FinalizeUpgrade)
 		sim.RequireEqual("the error", err, nil)
-		sim.RequireEqual("the version", s.AwaitTopology(finalized.Epoch).ClusterVersion, 2)
+		sim.RequireEqual("the version", s.AwaitTopology(finalized.Epoch).ClusterVersion, nextVersion)
 	})
 }
 
