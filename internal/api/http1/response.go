@@ -37,8 +37,7 @@ func (s *Session) Respond(response *protocol.Response) {
 }
 
 func (s *Session) appendHead(output []byte, response *protocol.Response) []byte {
-	output = s.appendVersion(output)
-	s.earlySize = 0
+	output, s.earlySize = append(output, responseVersion[s.earlySize:]...), 0
 	output = strconv.AppendInt(output, int64(response.StatusCode), 10)
 	output = append(append(output, ' '), http.StatusText(response.StatusCode)...)
 	for _, field := range response.Fields {

@@ -234,7 +234,8 @@ func (s *Session) Resume(now time.Time) {
 // EndInput implements protocol.Session. A client that has only half-closed still gets the current response.
 //
 // A client that has closed its socket sends the same FIN, but answers any output with a reset, which leads to Close and so
-// cancels the request. The constant start of the response is therefore sent at once.
+// cancels the request. Each call therefore sends a byte of the response's constant start. A client that is about to close can
+// still read the byte that follows its TLS close_notify, but not the one that follows its FIN.
 func (s *Session) EndInput() {
 	s.isLast, s.input = true, nil
 	switch {
@@ -243,7 +244,7 @@ func (s *Session) EndInput() {
 	case s.phase < responding:
 		s.refuseRequest(protocol.Truncated)
 	case s.receiver != nil:
-		s.output.SetOutput(s.appendVersion(s.output.GetOutput()))
+		s.sendEarlyByte()
 	}
 }
 

@@ -183,7 +183,11 @@ func TestStalledClientTimesOut(t *testing.T) {
 }
 
 func TestEndOfInputAndShutdownLetTheRequestFinish(t *testing.T) {
-	for probe, end := range map[string]func(*Session){responseVersion: (*Session).EndInput, "": func(s *Session) { s.Shutdown(protocoltest.Start) }} {
+	endTwice := func(s *Session) {
+		s.EndInput()
+		s.EndInput()
+	}
+	for probe, end := range map[string]func(*Session){"H": (*Session).EndInput, "HT": endTwice, "": func(s *Session) { s.Shutdown(protocoltest.Start) }} {
 		f := newFixture(t)
 		f.sendInput(waitRequest+getRequest, 100)
 		end(f.Session)

@@ -12,7 +12,7 @@ import (
 type Session interface {
 	// Receive consumes all of data, and does not keep the slice.
 	Receive(now time.Time, data []byte)
-	// EndInput reports that the client has closed its side, which cancels its requests.
+	// EndInput reports that the client has closed its side, which cancels its requests. With TLS, a second call can follow.
 	EndInput()
 	// Resume continues what waited for a response or for room in the Output. It must follow each write to the socket.
 	Resume(now time.Time)

@@ -16,8 +16,8 @@ type Handler interface {
 	HandleInput(data []byte)
 	// HandleDrain reports that output which had outlasted its iteration is now written.
 	HandleDrain()
-	// HandleEnd reports that no more input follows. After io.EOF the Conn is still writable, and a later failure causes
-	// a second call. After any other error the Conn is closed.
+	// HandleEnd reports that no more input follows. After io.EOF the Conn is still writable. A later failure causes another
+	// call, and so does a FIN that follows a TLS close_notify. After any other error the Conn is closed.
 	HandleEnd(err error)
 }
 
@@ -142,7 +142,8 @@ func (c *Conn) updateEventFlags() {
 }
 
 func (c *Conn) handleEvent(flags uint32) {
-	c.isPeerClosed = c.isPeerClosed || flags&unix.EPOLLRDHUP != 0
+	isNewlyClosed := !c.isPeerClosed && flags&unix.EPOLLRDHUP != 0
+	c.isPeerClosed = c.isPeerClosed || isNewlyClosed
 	if flags&unix.EPOLLOUT != 0 {
 		c.scheduleFlush()
 	}
@@ -155,6 +156,8 @@ func (c *Conn) handleEvent(flags uint32) {
 		}
 	case flags&(unix.EPOLLERR|unix.EPOLLHUP) != 0: // These cannot be masked.
 		c.endInput(unix.ECONNRESET)
+	case isNewlyClosed && c.hasEnded:
+		c.endInput(io.EOF)
 	}
 	c.updateEventFlags()
 }
@@ -178,6 +181,7 @@ func (c *Conn) readInput() (isRepeated bool) {
 	if err != nil {
 		c.endInput(err)
 	} else if size == 0 && !c.hasEnded {
+		c.isPeerClosed = true
 		c.endInput(io.EOF)
 	}
 	return c.isReadRepeated && size == len(buffer) && !c.hasEnded
@@ -214,7 +218,7 @@ func (c *Conn) endInput(err error) {
 	if c.isClosed {
 		return
 	}
-	c.hasEnded, c.isPeerClosed = true, true
+	c.hasEnded = true
 	if !errors.Is(err, io.EOF) {
 		c.Close()
 	}
