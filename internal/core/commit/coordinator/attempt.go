@@ -37,7 +37,9 @@ func (l *leader) AddAttempt(now time.Time, scheduled *scheduler.Transaction) *tw
 	t := getTransaction(scheduled)
 	a := &t.firstAttempt
 	if a.transaction != nil {
-		a = new(attempt)
+		if a = new(attempt); t.Plan.Spec.Operation == schema.ReleaseHold && t.Plan.Decline == schema.OK {
+			l.replanRelease(t)
+		}
 	}
 	a.Owner, a.transaction = a, t
 	a.limitCheck.Init(&a.Attempt, &t.cart)

@@ -94,6 +94,7 @@ func (l *leader) checkOperation(a *attempt) {
 	evaluate := func() {
 		if code != schema.OK {
 			a.Code, a.SKU = code, nil
+			a.livenessCheck.Reset() // The cause can be newer than the votes.
 		}
 	}
 	if checkStore != nil {

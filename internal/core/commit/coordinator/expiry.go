@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -74,8 +73,6 @@ type expirer struct {
 	endedSinceRead map[schema.OrderID]bool
 	// running is in the order of their starts.
 	running []runningExpiry
-	// fullSKUs has, for the next release of a hold, the SKUs that have declined its units.
-	fullSKUs map[schema.OrderID][][]byte
 	// request is scratch space.
 	request schema.Request
 }
@@ -141,7 +138,7 @@ func (l *leader) observeHoldCommit(now time.Time, a *twophase.Attempt) {
 		e.earliestNew = min(e.earliestNew, a.CreatedAt+a.Plan.HoldExpiry)
 		return
 	}
-	if delete(e.fullSKUs, a.Plan.Order); e.isReading || len(e.queued) > 0 {
+	if e.isReading || len(e.queued) > 0 {
 		e.endedSinceRead[a.Plan.Order] = true
 	}
 	if a.Plan.Spec.Operation == schema.ReleaseHold {
@@ -331,30 +328,4 @@ func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte
 	release := hold.NewRelease()
 	l.startExpiry(now, release.Append(nil), nil)
 	return true
-}
-
-// abortInvalidHoldEnd changes the decisions that must not be stored for a hold's checkout or release.
-func (l *leader) abortInvalidHoldEnd(a *attempt) {
-	switch {
-	case a.Code == twophase.AbortCode || a.Code == schema.Cancelled:
-		return
-	case a.Plan.IsLateCheckout(a.CreatedAt):
-		a.Code, a.refusal = twophase.AbortCode, schema.Expired
-	case a.Plan.Spec.Operation == schema.ReleaseHold && a.Code != schema.OK && a.Code != schema.HoldNotActive:
-		// A stored decline would use up the hold's only key. The gateway or the retry scan starts the release again.
-		if a.Code == schema.LimitExceeded {
-			l.expirer.addFullSKU(a.Plan.Order, a.SKU)
-		}
-		a.Code, a.refusal = twophase.AbortCode, schema.Expired
-	default:
-		return
-	}
-	a.transaction.MarkDecided()
-}
-
-func (e *expirer) addFullSKU(hold schema.OrderID, sku []byte) {
-	if e.fullSKUs == nil {
-		e.fullSKUs = map[schema.OrderID][][]byte{}
-	}
-	e.fullSKUs[hold] = append(e.fullSKUs[hold], bytes.Clone(sku))
 }

@@ -53,6 +53,7 @@ func (l *leader) startWithOrderLock(t *transaction, order schema.OrderID) {
 		t.ReleaseAdmission()
 		locks.waiting = append(locks.waiting, t)
 		locks.waitingCounts[order]++
+		locks.needsScan = locks.needsScan || locks.holders[order] == nil
 	}
 }
 
@@ -66,7 +67,7 @@ func (l *leader) grantOrderLocks(now time.Time) {
 			switch {
 			case t.IsAbandoned(now) && !l.scheduler.IsExpiryPaused:
 				l.refuseTransaction(t, schema.Expired)
-			case locks.acquire(t):
+			case (!t.IsPastDeadline(now) || l.scheduler.IsExpiryPaused) && locks.acquire(t): // Otherwise it keeps its position for the next copy.
 				granted = append(granted, t)
 			default:
 				return false

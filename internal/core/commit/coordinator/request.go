@@ -108,9 +108,6 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 }
 
 func (l *leader) planTransaction(now time.Time, t *transaction, request *schema.Request, subject []byte) {
-	if request.Operation == schema.ReleaseHold {
-		request.Names = l.expirer.fullSKUs[request.Order]
-	}
 	t.Plan.Build(l.layout, request, subject)
 	switch {
 	case l.getWriteRefusal() != schema.OK:

@@ -18,6 +18,8 @@ type transaction struct {
 	cart purchaselimit.Cart
 	// lastSequence is that of its latest attempt, or 0.
 	lastSequence uint64
+	// fullSKUs has the SKUs that have refused the units of a release in its latest consecutive attempts.
+	fullSKUs     [][]byte
 	firstAttempt attempt
 }
 

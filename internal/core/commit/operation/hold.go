@@ -60,10 +60,13 @@ func checkActiveHoldCount(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, St
 		}
 	}
 	return schema.OK, func(reader state.Reader) schema.Code {
-		if holds.CountActive(reader, customer)+proposedCount >= schema.MaxActiveHoldCount {
-			return schema.LimitExceeded
+		switch storedCount := holds.CountActive(reader, customer); {
+		case storedCount+proposedCount < schema.MaxActiveHoldCount:
+			return schema.OK
+		case storedCount < schema.MaxActiveHoldCount: // The proposed holds may commit only after the request has ended.
+			return schema.Unavailable
 		}
-		return schema.OK
+		return schema.LimitExceeded
 	}
 }
 
@@ -83,8 +86,6 @@ func planRelease(plan *Plan, request *schema.Request, subject []byte) {
 	if state := schema.ReadHoldState(&reader); state.Status != schema.HoldActive {
 		request.Cart.Hold.UsedBy = state.EndedBy
 		plan.Decline, plan.Request = schema.HoldNotActive, request.Append(nil)
-	} else if len(request.Names) > 0 {
-		plan.Request = request.Append(nil)
 	}
 	plan.MinCreatedAt, plan.PurchasedAt = request.Cart.Hold.CreatedAt, request.Cart.Hold.CreatedAt
 	for _, line := range request.Cart.Lines {

@@ -60,7 +60,8 @@ type Commit struct {
 	Request   []byte
 }
 
-// StoredCheck returns a decline or schema.OK, with the restrictions of state.Store's StartRead.
+// StoredCheck returns a decline, schema.OK, or schema.Unavailable for a retry after the proposed commits, with
+// the restrictions of state.Store's StartRead.
 type StoredCheck func(state.Reader) schema.Code
 
 // Spec defines one operation. Only Operation and Plan are required.

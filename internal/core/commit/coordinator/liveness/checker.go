@@ -40,7 +40,12 @@ type Check struct {
 	pendingCount int32
 	// isStarted means that Start has run.
 	isStarted, isConfirmed bool
+	// resetCount identifies the queries since the last Reset.
+	resetCount uint8
 }
+
+// Reset discards all queries and their replies, because the cause of the decline may have arisen after them.
+func (c *Check) Reset() { *c = Check{resetCount: c.resetCount + 1} }
 
 // Host gives a Checker the state that belongs to an attempt.
 type Host interface {
@@ -97,17 +102,26 @@ type queryToken struct {
 	sentAt time.Duration
 	// keyHash is 0 unless the query is for an unstoredDecline.
 	keyHash uint64
-	isEarly bool
+	// round is that of the Check.
+	round uint64
 }
 
-func (c *Checker) sendQuery(now time.Time, caller rpc.Caller, attempt schema.AttemptID, keyHash uint64, isEarly bool) {
+// getRound differs between queries whose replies must not be confused.
+func (c *Check) getRound() uint64 {
+	if c.expectedCause != nil {
+		return 0
+	}
+	return 1 + uint64(c.resetCount)
+}
+
+func (c *Checker) sendQuery(now time.Time, caller rpc.Caller, attempt schema.AttemptID, keyHash, round uint64) {
 	c.buffer = codec.AppendUint(attempt.Append(c.buffer[:0]), uint64(caller.Node))
-	c.buffer = codec.AppendBool(codec.AppendUint(codec.AppendInt(c.buffer, int64(now.Sub(c.startedAt))), keyHash), isEarly)
+	c.buffer = codec.AppendUint(codec.AppendUint(codec.AppendInt(c.buffer, int64(now.Sub(c.startedAt))), keyHash), round)
 	c.sender.SendQuery(caller, c.self, c.buffer)
 }
 
 func readQueryToken(reader *codec.Reader) queryToken {
-	return queryToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint(), reader.ReadBool()}
+	return queryToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint(), reader.ReadUint()}
 }
 
 // Start must follow the votes of a. It sends queries unless earlier ones apply to the current decision.
@@ -128,14 +142,14 @@ func (c *Checker) Start(now time.Time, a *twophase.Attempt) {
 }
 
 func (c *Checker) restartCheck(now time.Time, a *twophase.Attempt, t *scheduler.Transaction, check *Check) {
-	*check = Check{sentAt: now.Sub(c.startedAt), isStarted: true}
+	*check = Check{sentAt: now.Sub(c.startedAt), isStarted: true, resetCount: check.resetCount}
 	c.sendQueries(now, a, t, check)
 }
 
 func (c *Checker) sendQueries(now time.Time, a *twophase.Attempt, t *scheduler.Transaction, check *Check) {
 	for _, w := range t.ListWaiters() {
 		if w.ArrivalSequence <= a.VoterSequence && orders.IsSameRequest(w.Request, a.Plan.Request) {
-			c.sendQuery(now, w.Caller, c.attempts.GetID(a), 0, check.expectedCause != nil)
+			c.sendQuery(now, w.Caller, c.attempts.GetID(a), 0, check.getRound())
 			check.pendingCount++
 			check.timeout = max(check.timeout, roundTripFactor*c.roundTrips[w.Caller.Node], minTimeout)
 		}
@@ -189,7 +203,7 @@ func (c *Checker) ReceiveReplies(now time.Time, reader *codec.Reader) {
 		c.roundTrips[token.node] = min(now.Sub(c.startedAt)-token.sentAt, scheduler.MaxCopyLifetime)
 		if token.keyHash != 0 && isWaiting {
 			c.confirmUnstoredDecline(token)
-		} else if a, _, check := c.findPending(token.attempt.Sequence); a != nil && token.isEarly == (check.expectedCause != nil) {
+		} else if a, _, check := c.findPending(token.attempt.Sequence); a != nil && token.round == check.getRound() {
 			check.pendingCount--
 			if isWaiting || check.pendingCount == 0 {
 				c.finishCheck(a, check, isWaiting)

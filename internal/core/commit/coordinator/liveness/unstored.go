@@ -71,7 +71,7 @@ func (c *Checker) addUnstoredDecline(now time.Time, a *twophase.Attempt, t *sche
 // ObserveRequest takes each keyed request on its arrival.
 func (c *Checker) ObserveRequest(now time.Time, keyHash uint64, w *scheduler.Waiter) {
 	if d := c.unstored[keyHash]; d != nil && d.confirmedSequence == 0 && d.cause.requestDigest == hashRequest(w.Request) {
-		c.sendQuery(now, w.Caller, d.attempt, keyHash, false)
+		c.sendQuery(now, w.Caller, d.attempt, keyHash, 0)
 	}
 }
 

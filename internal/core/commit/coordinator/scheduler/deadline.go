@@ -53,6 +53,7 @@ func (s *Scheduler) expireDuplicates(now time.Time, t *Transaction) {
 // ExtendDeadline follows Join. A new request, unlike a resent one, does not cover the time before its arrival.
 func (s *Scheduler) ExtendDeadline(now time.Time, t *Transaction, w Waiter, isResent bool) {
 	if t.Plan.Spec.IsKeyed() && !orders.IsSameRequest(w.Request, t.Plan.Request) {
+		t.isKeyAwaited = true
 		return // It waits only for the key, and must not keep another request running.
 	}
 	if now.After(t.deadline) && !isResent {
@@ -80,9 +81,10 @@ func (t *Transaction) IsPastDeadline(now time.Time) bool { return now.After(t.de
 // IsAbandoned reports whether no copy of a request has followed the deadline in time.
 func (t *Transaction) IsAbandoned(now time.Time) bool { return now.Sub(t.deadline) > resendGracePeriod }
 
-// expireIfAbandoned takes a transaction that has no attempt, and reports whether it is Decided.
+// expireIfAbandoned takes a transaction that has no attempt, and reports whether it is Decided. One that can block other
+// requests gets no resendGracePeriod. If its client still waits, the gateway's next copy starts a new transaction.
 func (s *Scheduler) expireIfAbandoned(now time.Time, t *Transaction) bool {
-	if t.state != Decided && t.IsAbandoned(now) && !s.IsExpiryPaused {
+	if t.state != Decided && t.IsPastDeadline(now) && (t.Plan.Spec.LocksOrder || t.isKeyAwaited || t.IsAbandoned(now)) && !s.IsExpiryPaused {
 		t.state = Decided
 		s.host.ExpireTransaction(t)
 	}

@@ -91,6 +91,8 @@ type Transaction struct {
 	Plan operation.Plan
 
 	state TransactionState
+	// isKeyAwaited means that a different request with its key has joined it.
+	isKeyAwaited bool
 	// creditCount is the customer's when the vote of another attempt has declined this transaction.
 	creditCount         uint32
 	retry               Retry

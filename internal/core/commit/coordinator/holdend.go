@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"bytes"
+
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// abortInvalidHoldEnd changes the decisions that must not be stored for a hold's checkout or release.
+// A stored decline of a release would use up the hold's only key.
+func (l *leader) abortInvalidHoldEnd(a *attempt) {
+	t, isRelease := a.transaction, a.Plan.Spec.Operation == schema.ReleaseHold
+	switch {
+	case a.Code == twophase.AbortCode || a.Code == schema.Cancelled:
+		t.fullSKUs = nil
+	case isRelease && a.Code == schema.LimitExceeded:
+		t.fullSKUs, a.Code = append(t.fullSKUs, bytes.Clone(a.SKU)), twophase.AbortCode
+	case a.Plan.IsLateCheckout(a.CreatedAt), isRelease && a.Code != schema.OK && a.Code != schema.HoldNotActive:
+		a.Code, a.refusal = twophase.AbortCode, schema.Expired // The gateway or the retry scan starts it again.
+		t.MarkDecided()
+	}
+}
+
+// replanRelease precedes each retry of a release. It writes units off only directly after the votes that refused them.
+func (l *leader) replanRelease(t *transaction) {
+	if t.GetState() == scheduler.Parked {
+		t.fullSKUs = nil
+	}
+	var request schema.Request
+	_ = request.Decode(t.Plan.Request) // This leader has encoded it.
+	request.Names = t.fullSKUs
+	t.Plan.Request = request.Append(nil)
+	t.Plan.Build(l.layout, &request, activeHoldState)
+}
