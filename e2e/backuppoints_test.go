@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
@@ -144,4 +147,40 @@ func TestBackupThatOverlapsRollbackAddsNoPoint(t *testing.T) {
 		t.Errorf("the backup returned the error %v, expected one that names the rollback", err)
 	}
 	requirePointStates(t, c, directory)
+}
+
+func TestBackupThatRepeatsItsBarrierHasChecksumsOfItsItems(t *testing.T) {
+	t.Parallel()
+	c, path := clustertest.Start(t, clustertest.Options{GroupCounts: restoreTargets["fewer groups"]}), t.TempDir()
+	store := createShop(t, c, 10, 1000)
+	order, err := store.Checkout(t.Context(), newTentCheckout("refunded", 2))
+	c.RequireNoError(err)
+	refundOrder(t, store, order.OrderID)
+	var refundReadCount atomic.Int64
+	var firstEpoch atomic.Uint64
+	cluster := openFilteredCluster(t, c, func(_ string, action *schema.Maintenance) (bool, bool) {
+		if action.Section == schema.RefundSection {
+			refundReadCount.Add(1)
+		} else if action.Section == schema.RowSection && (firstEpoch.CompareAndSwap(0, action.Number) || firstEpoch.Load() == action.Number) {
+			// The barrier is lost once the refund has been copied.
+			chunkPaths, _ := filepath.Glob(filepath.Join(path, "chunks", "*.zst"))
+			action.Number++
+			return len(chunkPaths) == 0, false
+		}
+		return false, false
+	})
+	_, err = cluster.Backup(t.Context(), path, new(backup.Progress))
+	c.RequireNoError(err)
+	directory, err := backupfile.Open(path)
+	c.RequireNoError(err)
+	defer directory.Close()
+	manifest, err := directory.SelectPoint("")
+	c.RequireNoError(err)
+	sums := map[layout.Kind]uint64{}
+	for _, part := range manifest.Parts {
+		sums[part.Kind] += part.PaymentChecksum
+	}
+	if refundReadCount.Load() < 2 || sums[layout.Order] != sums[layout.Payment] {
+		t.Errorf("%d reads of refunds gave the payment checksums %v, expected a repeated read and equal sums", refundReadCount.Load(), sums)
+	}
 }

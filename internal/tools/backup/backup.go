@@ -8,10 +8,13 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 // maxBarrierCount bounds the restarts after a barrier was lost to a node's restart or to another backup.
@@ -57,13 +60,39 @@ func (c *Cluster) addPoint(ctx context.Context, d *backupfile.Directory, progres
 			return nil, err
 		}
 	}
+	needsSalvage, err := b.verifyPoint(ctx)
+	if err != nil {
+		return nil, err
+	}
 	divergentIDs := b.listDivergentIDs(ctx)
 	if err := d.AddPoint(b.manifest); err != nil {
 		return nil, err
 	}
 	summary := Summarize(b.manifest)
-	summary.CopiedBytes, summary.DivergentIDs = b.copiedBytes.Load(), divergentIDs
+	summary.CopiedBytes, summary.DivergentIDs, summary.NeedsSalvage = b.copiedBytes.Load(), divergentIDs, needsSalvage
 	return summary, nil
+}
+
+// verifyPoint runs the checks of a restore. A point that fails them is only of use if it is the input of a required salvage.
+func (b *backupRun) verifyPoint(ctx context.Context) (needsSalvage bool, err error) {
+	err = b.directory.Verify(ctx, b.manifest)
+	if errors.Is(err, backupfile.ErrNeedsSalvage) && (len(b.manifest.AcceptedLosses) > 0 || b.waitForSalvageProblem(ctx)) {
+		return true, nil
+	} else if err != nil {
+		return false, fmt.Errorf("no point was added, because restore would refuse it: %w", err)
+	}
+	return false, nil
+}
+
+// waitForSalvageProblem allows for the comparison that follows an upgrade.
+func (b *backupRun) waitForSalvageProblem(ctx context.Context) (isReported bool) {
+	_ = retry(ctx, func() (bool, error) { // The caller has the more useful error.
+		isReported = slices.ContainsFunc(b.client.CollectStatus(ctx).Nodes, func(node operator.NodeReport) bool {
+			return slices.ContainsFunc(node.Problems, func(problem control.Problem) bool { return problem.Kind == reconcile.SalvageRequiredProblem })
+		})
+		return isReported, nil
+	})
+	return isReported
 }
 
 // recheckClusterVersion covers an upgrade that was finalized during the run.
@@ -112,7 +141,7 @@ func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
 }
 
 func (b *backupRun) copyMutablePart(ctx context.Context, p *backupfile.Part) error {
-	p.Chunks = nil
+	*p = backupfile.Part{PartKey: p.PartKey} // An attempt at an earlier barrier leaves chunks and checksums.
 	err := b.copyItems(ctx, p, nil, schema.Maintenance{}, nil, b.progress.addItems)
 	if err == nil && p.GetTable().GetSpec().Scope == state.RowScope {
 		_, err = b.maintain(ctx, &b.layout.Groups[p.Group], schema.Maintenance{Action: schema.FinishBackup, Number: b.epoch})

@@ -55,7 +55,7 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 		return nil, err
 	}
 	if err := d.Verify(ctx, m); errors.Is(err, backupfile.ErrNeedsSalvage) {
-		return nil, fmt.Errorf("%w; run \"checkoutdb salvage --from %s --out NEW_BACKUP\", and restore its output", err, options.Path)
+		return nil, fmt.Errorf("%w; run \"checkoutdb salvage --from %s@%s --out NEW_BACKUP\", and restore its output", err, options.Path, m.ID)
 	} else if err != nil {
 		return nil, err
 	}

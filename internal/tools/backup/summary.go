@@ -25,9 +25,11 @@ type Summary struct {
 	CopiedBytes int64 `json:"copied_bytes"`
 	// DivergentIDs are the directory's earlier points that may have writes that a new one lacks.
 	DivergentIDs []string `json:"divergent_points,omitempty"`
+	// NeedsSalvage means that restore accepts a new point only after salvage.
+	NeedsSalvage bool `json:"needs_salvage,omitempty"`
 }
 
-// Summarize leaves CopiedBytes and DivergentIDs unset.
+// Summarize leaves CopiedBytes, DivergentIDs and NeedsSalvage unset.
 func Summarize(m *backupfile.Manifest) *Summary {
 	s := &Summary{ID: m.ID, CreatedAt: m.CreatedAt}
 	for _, p := range m.Parts {
@@ -54,6 +56,9 @@ func (s *Summary) FormatText() string {
 		float64(s.CopiedBytes)/1e6, float64(s.TotalBytes)/1e6, s.ID, s.OutcomeCount, s.ChargeCount, s.AccountCount, s.SKUCount)
 	if len(s.DivergentIDs) > 0 {
 		text += fmt.Sprintf("It is not known to have all writes of %s. Until prune-backups removes one side, restore needs --point.\n", strings.Join(s.DivergentIDs, ", "))
+	}
+	if s.NeedsSalvage {
+		text += "The cluster has lost writes in only some groups, so the point needs salvage before a restore.\n"
 	}
 	return text
 }

@@ -160,3 +160,19 @@ func TestPointsOfOneSecondAreListedInTheirOrder(t *testing.T) {
 		t.Errorf("the points are %v, expected %v", points, expected)
 	}
 }
+
+func TestItemsDecideWhetherChecksumsDisagree(t *testing.T) {
+	d, record := createDirectory(t), newCheckout(1, 0, "tent")
+	charge := (&schema.Charge{Attempt: record.Attempt, Customer: testCustomer}).Append(nil)
+	for expected, charges := range map[error][][]byte{nil: {charge}, ErrNeedsSalvage: nil} {
+		m := &Manifest{Version: formatVersion, Parts: []*Part{
+			writePart(t, d, layout.Order, schema.RecordSection, record.Append(nil)),
+			writePart(t, d, layout.Order, schema.EventSection, schema.FeedEntry{Order: record.GetOrderID()}.Append(nil)),
+			writePart(t, d, layout.Payment, schema.ChargeSection, charges...),
+		}}
+		m.Parts[2].PaymentChecksum += 7
+		if err := d.Verify(t.Context(), m); !errors.Is(err, expected) {
+			t.Errorf("a wrong checksum of %d charges gave the error %v, expected %v", len(charges), err, expected)
+		}
+	}
+}

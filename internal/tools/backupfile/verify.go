@@ -21,8 +21,9 @@ func (d *Directory) Verify(ctx context.Context, m *Manifest) error {
 		return errors.New("this is a dump of one node, not a backup; salvage turns dumps into a backup")
 	}
 	isLegacy, verifyPart := m.Version == 1 || m.Version == 2, d.verifyFiles
-	if isLegacy {
-		verifyPart = d.verifyLegacyItems
+	// The release 67b5aa4f also summed the items of abandoned attempts, so only the items can prove a mismatch.
+	if isLegacy || sumChecksums(m.Parts) != (Checksums{}) {
+		verifyPart = d.verifyItems
 	}
 	if err := concurrent.RunForEach(ctx, slices.Values(m.Parts), runtime.GOMAXPROCS(0), verifyPart); err != nil {
 		return err
@@ -48,8 +49,8 @@ func (d *Directory) verifyFiles(ctx context.Context, p *Part) error {
 	return nil
 }
 
-// verifyLegacyItems sets p.Checksums, which earlier releases did not store.
-func (d *Directory) verifyLegacyItems(ctx context.Context, p *Part) error {
+// verifyItems computes p.Checksums from the items.
+func (d *Directory) verifyItems(ctx context.Context, p *Part) error {
 	p.Checksums = Checksums{}
 	table := p.GetTable()
 	return d.VisitItems(p, func(item []byte) error {
