@@ -1,16 +1,20 @@
 package csvimport
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/currency"
+	"golang.org/x/text/unicode/norm"
 )
 
 var (
 	// symbolPattern matches a currency sign, with any capitals before or after it as in R$, US$ and $CA.
-	symbolPattern = regexp.MustCompile(`^(?:([A-Z]{0,3})\p{Sc}|\p{Sc} ?([A-Z]{2,3}))$`)
+	symbolPattern          = regexp.MustCompile(`^(?:([A-Z]{0,3})\p{Sc}|\p{Sc} ?([A-Z]{2,3}))$`)
+	headingCurrencyPattern = regexp.MustCompile(`\p{Sc}|\b[A-Z]{3}\b`)
 	// amountPattern separates an amount from the text around it. 129,- and 12.– are whole amounts.
 	amountPattern = regexp.MustCompile(`^(\pL+\.|[\pL\p{Sc}]*)[\s\p{Zs}]*(.*?[0-9])(?:([.,])[-–—]{1,2})?[\s\p{Zs}]*([\pL\p{Sc}][\pL\p{Sc}. ]*)?$`)
 
@@ -31,6 +35,32 @@ func isCurrency(text string) bool {
 		return err == nil || slices.Contains(signCountries, match[1]+match[2])
 	}
 	return slices.Contains(currencyAbbreviations, strings.ToLower(strings.TrimSuffix(text, ".")))
+}
+
+// listHeadingCurrencies returns the signs and ISO codes in heading. A cent sign names a unit, and no currency.
+func listHeadingCurrencies(heading string) []string {
+	return slices.DeleteFunc(headingCurrencyPattern.FindAllString(heading, -1), func(text string) bool {
+		return strings.ContainsAny(text, centSigns) || getCurrencySign(text) == ""
+	})
+}
+
+// getCurrencySign returns the sign in text, or that of its ISO code, or else "".
+func getCurrencySign(text string) string {
+	if unit, err := currency.ParseISO(text); err == nil {
+		return fmt.Sprint(currency.NarrowSymbol(unit))
+	}
+	return norm.NFKC.String(strings.TrimFunc(text, func(character rune) bool { return !unicode.Is(unicode.Sc, character) }))
+}
+
+// areOtherCurrencies reports whether two symbols cannot be spellings of one currency, as EUR and € are.
+func areOtherCurrencies(first, second string) bool {
+	firstUnit, firstErr := currency.ParseISO(first)
+	secondUnit, secondErr := currency.ParseISO(second)
+	if firstErr == nil && secondErr == nil {
+		return firstUnit != secondUnit
+	}
+	firstSign, secondSign := getCurrencySign(first), getCurrencySign(second)
+	return firstSign != "" && secondSign != "" && firstSign != secondSign
 }
 
 // splitCurrency separates the number in text from its currency. If the rest is no currency, number is all of text.

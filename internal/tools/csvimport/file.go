@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -73,7 +74,7 @@ func (k Kind) listColumns() []column {
 			keywords: []string{"stock", "quantity", "qty", "inventory", "onhand"}, parse: (*numberParser).parseCount,
 		},
 		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, keywords: []string{"limit"}, isOptional: true, parse: parseLimit},
-		{field: onSaleField, name: "on_sale", isOptional: true, parse: parseOnSale},
+		{field: onSaleField, name: "on_sale", keywords: []string{"purchasable", "buyable", "sellable", "forsale"}, isOptional: true, parse: parseOnSale},
 	}, listSaleColumns()...)
 }
 
@@ -193,13 +194,15 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if options.IsUpdate && !slices.ContainsFunc(file.valueColumns, func(c column) bool { return c.field != quantityField }) {
 		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, or those of a sale, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
 	}
+	numbers := &numberParser{NumberFormat: options.NumberFormat}
 	for _, c := range file.valueColumns {
-		heading := t.getHeading(c)
-		if c.isMoney && options.Decimals != nil && *options.Decimals > 0 && strings.ContainsAny(heading, centSigns) {
-			return nil, fmt.Errorf("the column %q is in cents, but --decimals means major units", heading)
+		if !c.isMoney {
+			continue
+		}
+		if err := numbers.addHeading(t.getHeading(c)); err != nil {
+			return nil, err
 		}
 	}
-	numbers := &numberParser{NumberFormat: options.NumberFormat}
 	file.checkTitleRows(t)
 	for t.readRecord() {
 		file.checkMergedRows(t)
@@ -216,7 +219,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, errors.New("the file has no rows below its header")
 	}
 	file.checkTotalsRow(&t.errors)
-	if err := t.errors.join("nothing was imported"); err != nil {
+	if err := cmp.Or(t.errors.join("nothing was imported"), t.checkDiscountFlag()); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -263,7 +266,7 @@ func (f *File) addRow(t *table, numbers *numberParser) error {
 		checkSale(&r, &t.errors)
 	}
 	f.rows = append(f.rows, r)
-	return t.checkRivals(f.nameColumn, numbers.NumberFormat)
+	return cmp.Or(t.checkRivals(f.nameColumn, numbers.NumberFormat), t.checkDiscount(&r))
 }
 
 func (f *File) checkTotalsRow(errs *errorList) {

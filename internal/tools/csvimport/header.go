@@ -71,7 +71,8 @@ func (c column) matchesAlias(name, heading string) bool {
 func (c column) isPlausibleHeading(heading string) bool {
 	hasKeyword := slices.ContainsFunc(c.keywords, func(keyword string) bool { return strings.Contains(normalizeHeading(heading), keyword) })
 	isOtherQuantity := slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool {
-		return slices.Contains(otherQuantityWords, strings.ToLower(word))
+		word = strings.ToLower(word)
+		return slices.Contains(otherQuantityWords, word) && !slices.Contains(strings.Split(c.name, "_"), word)
 	})
 	return hasKeyword && !isOtherQuantity && !strings.Contains(heading, "?") && c.hasSameSymbols("", heading)
 }

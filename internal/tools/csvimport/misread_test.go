@@ -12,7 +12,10 @@ import (
 )
 
 // fakeStore has a SKU and an account of each name, and records the names that are written.
-type fakeStore struct{ names, writtenNames []string }
+type fakeStore struct {
+	Store
+	names, writtenNames []string
+}
 
 func newFakeSKU(name string) client.SKU {
 	return client.SKU{SKU: name, Price: 1, Stock: 1, PurchaseLimit: new(int64(2))}

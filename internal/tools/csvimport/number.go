@@ -48,6 +48,31 @@ var (
 type numberParser struct {
 	NumberFormat
 	currencySymbol string
+	// headingCurrencies are those that the headings of money name.
+	headingCurrencies []string
+}
+
+// addHeading takes the heading of a column of money.
+func (p *numberParser) addHeading(heading string) error {
+	if p.Decimals != nil && *p.Decimals > 0 && strings.ContainsAny(heading, centSigns) {
+		return fmt.Errorf("the column %q is in cents, but --decimals means major units", heading)
+	}
+	for _, symbol := range listHeadingCurrencies(heading) {
+		if err := p.checkHeadingCurrencies(symbol); err != nil {
+			return fmt.Errorf("the column %q %w", heading, err)
+		}
+		p.headingCurrencies = append(p.headingCurrencies, symbol)
+	}
+	return nil
+}
+
+func (p *numberParser) checkHeadingCurrencies(symbol string) error {
+	for _, other := range p.headingCurrencies {
+		if areOtherCurrencies(symbol, other) {
+			return fmt.Errorf("is not in the currency of the headings, %s", other)
+		}
+	}
+	return nil
 }
 
 func (p *numberParser) parseMoney(text string) (int64, error) {
@@ -68,6 +93,11 @@ func (p *numberParser) parseMoney(text string) (int64, error) {
 		}
 		if p.currencySymbol != "" && !strings.EqualFold(p.currencySymbol, symbol) {
 			return 0, fmt.Errorf("is not in the currency of earlier rows, %s", p.currencySymbol)
+		}
+		if symbol != p.currencySymbol {
+			if err := p.checkHeadingCurrencies(symbol); err != nil {
+				return 0, err
+			}
 		}
 		p.currencySymbol = symbol
 	}

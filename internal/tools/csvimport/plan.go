@@ -28,6 +28,8 @@ type change struct {
 	row     *row
 	stored  storedRow
 	columns []column
+	// inheritsLimit means that the update sets a sale, and that the file has no sale_purchase_limit.
+	inheritsLimit bool
 }
 
 const conflictFormat = "%s is %s in the cluster and %s in the file"
@@ -146,16 +148,22 @@ func (f *File) compareRow(r *row, stored storedRow, p *plan) {
 		case f.options.IsUpdate:
 			p.ignoredStockCount++
 		case f.options.Kind == Accounts:
-			p.conflicts.add("%s; change it with a deposit or a withdrawal", change{r, stored, []column{c}}.describe(conflictFormat))
+			p.conflicts.add("%s; change it with a deposit or a withdrawal", change{row: r, stored: stored, columns: []column{c}}.describe(conflictFormat))
 		default:
-			p.conflicts.add("%s; change it with an adjustment, or pass --update to keep it", change{r, stored, []column{c}}.describe(conflictFormat))
+			p.conflicts.add("%s; change it with an adjustment, or pass --update to keep it", change{row: r, stored: stored, columns: []column{c}}.describe(conflictFormat))
 		}
+	}
+	var limitError error
+	if update.inheritsLimit = update.changesSale() && !f.hasField(saleLimitField) && r.values.getSale() != nil; update.inheritsLimit {
+		limitError = inheritLimit(r.values.getSale(), stored.values.getSale())
 	}
 	switch {
 	case len(update.columns) == 0:
-	case f.options.IsUpdate:
-		p.updates = append(p.updates, update)
-	default:
+	case !f.options.IsUpdate:
 		p.conflicts.add("%s; pass --update to change it", update.describe(conflictFormat))
+	case limitError != nil:
+		p.conflicts.add("row %d, %q: %v", r.number, stored.name, limitError)
+	default:
+		p.updates = append(p.updates, update)
 	}
 }

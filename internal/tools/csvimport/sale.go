@@ -1,9 +1,11 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
@@ -21,10 +23,10 @@ func (f field) isOfSale() bool { return f >= salePriceField && f <= saleLimitFie
 
 func listSaleColumns() []column {
 	return []column{
-		{field: salePriceField, name: "sale_price", isOptional: true, isMoney: true, parse: allowEmptyCell((*numberParser).parseMoney)},
-		{field: saleStartField, name: "sale_starts_at", isOptional: true, parse: allowEmptyCell(parseTime)},
-		{field: saleEndField, name: "sale_ends_at", isOptional: true, parse: allowEmptyCell(parseTime)},
-		{field: saleLimitField, name: "sale_purchase_limit", isOptional: true, parse: allowEmptyCell((*numberParser).parseCount)},
+		{field: salePriceField, name: "sale_price", keywords: []string{"saleprice", "salesprice", "pricesale"}, isOptional: true, isMoney: true, parse: allowEmptyCell((*numberParser).parseMoney)},
+		{field: saleStartField, name: "sale_starts_at", keywords: []string{"salestart"}, isOptional: true, parse: allowEmptyCell(parseTime)},
+		{field: saleEndField, name: "sale_ends_at", keywords: []string{"saleend"}, isOptional: true, parse: allowEmptyCell(parseTime)},
+		{field: saleLimitField, name: "sale_purchase_limit", keywords: []string{"salelimit", "salepurchaselimit"}, isOptional: true, parse: allowEmptyCell((*numberParser).parseCount)},
 	}
 }
 
@@ -37,21 +39,20 @@ func allowEmptyCell(parse func(*numberParser, string) (int64, error)) func(*numb
 	}
 }
 
-// parseTime accepts a space for the T, as spreadsheets write it. It guesses no time zone.
+// timePattern has the spellings of spreadsheets, databases and strftime: the date, the hour, the rest of the time, and the zone's hours and minutes.
+var timePattern = regexp.MustCompile(`^(?i)(\d{4}-\d\d-\d\d)[T ](\d\d?)(:\d\d:\d\d(?:\.\d+)?) ?(?:Z|UTC|GMT|([+-]\d\d)(?::?(\d\d))?)$`)
+
+// parseTime guesses no time zone.
 func parseTime(_ *numberParser, text string) (int64, error) {
-	milliseconds, err := decode.ParseTime(strings.Replace(text, " ", "T", 1))
-	if err != nil || milliseconds < 0 || milliseconds > schema.MaxTime {
+	match := timePattern.FindStringSubmatch(text)
+	if match == nil {
 		return 0, errors.New("must be a time with its seconds and its zone, such as 2027-02-01T09:00:00Z or 2027-02-01 10:00:00+01:00")
 	}
-	return milliseconds, nil
-}
-
-// ignoreUntimedSalePrice leaves out a shop's "Sale price" if no other column is of a sale and --column does not name it.
-func (t *table) ignoreUntimedSalePrice() {
-	isRequested := slices.ContainsFunc(t.columns, func(c column) bool { return c.field == salePriceField && !c.isOptional })
-	if !isRequested && max(t.indexes[saleStartField], t.indexes[saleEndField], t.indexes[saleLimitField]) < 0 {
-		t.indexes[salePriceField] = -1
+	milliseconds, err := decode.ParseTime(fmt.Sprintf("%sT%02s%s%s:%02s", match[1], match[2], match[3], cmp.Or(match[4], "+00"), match[5]))
+	if err != nil || milliseconds < 0 || milliseconds > schema.MaxTime {
+		return 0, errors.New("is not an existing date and time from 1970 on")
 	}
+	return milliseconds, nil
 }
 
 func (f *File) checkSaleColumns() error {
@@ -95,11 +96,19 @@ func (v *values) setSale(sale *client.Sale) {
 	}
 }
 
-// getSale returns the whole sale of an update. It keeps the stored limit unless the file has another.
-func (c change) getSale() *client.Sale {
-	merged := c.stored.values
-	for _, column := range c.columns {
-		merged[column.field] = c.row.values[column.field]
+// inheritLimit completes the sale of a row from a file without sale_purchase_limit. The limit stays with an amended sale,
+// whose interval overlaps the stored one. For another sale, either choice could be the wrong one.
+func inheritLimit(sale, stored *client.Sale) error {
+	if stored == nil || stored.PurchaseLimit == nil {
+		return nil
 	}
-	return merged.getSale()
+	if !sale.StartsAt.Before(stored.EndsAt) || !stored.StartsAt.Before(sale.EndsAt) {
+		return fmt.Errorf("the file replaces a sale that has the sale_purchase_limit %d; add that column, with an empty cell for no limit", *stored.PurchaseLimit)
+	}
+	sale.PurchaseLimit = stored.PurchaseLimit
+	return nil
+}
+
+func (c change) changesSale() bool {
+	return slices.ContainsFunc(c.columns, func(column column) bool { return column.field.isOfSale() })
 }

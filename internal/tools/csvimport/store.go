@@ -5,10 +5,14 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
+
+// maxPatchAttemptCount bounds the repeats of one update beside another client's patches.
+const maxPatchAttemptCount = 20
 
 // Store is the part of client.Client that an import uses.
 type Store interface {
@@ -18,6 +22,7 @@ type Store interface {
 	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
 	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
 	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
+	GetAvailability(context.Context, string) (*client.Availability, error)
 	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
 }
 
@@ -120,13 +125,37 @@ func updateRow(ctx context.Context, store Store, update change) error {
 		case onSaleField:
 			patch.OnSale = new(values[onSaleField] != 0)
 		default:
-			patch.Sale = update.getSale()
+			patch.Sale = values.getSale()
 			patch.ClearSale = patch.Sale == nil
 		}
 	}
-	_, err := store.PatchSKU(ctx, update.stored.name, patch)
+	var err error
+	if update.inheritsLimit {
+		err = patchWithStoredLimit(ctx, store, update.stored.name, patch)
+	} else {
+		_, err = store.PatchSKU(ctx, update.stored.name, patch)
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) && isUpdateStored(ctx, store, update) {
 		return nil
+	}
+	return err
+}
+
+// patchWithStoredLimit takes the sale's limit from the version that it replaces, because a patch sets a sale whole.
+func patchWithStoredLimit(ctx context.Context, store Store, sku string, patch client.SKUPatch) (err error) {
+	for range maxPatchAttemptCount {
+		var current *client.Availability
+		if current, err = store.GetAvailability(ctx, sku); err != nil {
+			return err
+		}
+		// A compressing proxy marks the ETag as weak, although it still names the version.
+		patch.IfMatch, patch.Sale.PurchaseLimit = strings.TrimPrefix(current.ETag, "W/"), nil
+		if err = inheritLimit(patch.Sale, current.Sale); err == nil {
+			_, err = store.PatchSKU(ctx, sku, patch)
+		}
+		if !errors.Is(err, client.PreconditionFailed) {
+			break
+		}
 	}
 	return err
 }

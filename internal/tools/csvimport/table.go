@@ -36,6 +36,7 @@ type table struct {
 	typeIndex int
 	// rivalIndexes has, for each field, the other columns whose headings could mean it.
 	rivalIndexes [nameField + 1][]int
+	discounts    shopDiscounts
 	record       []string
 	// rowNumber is that of record in a spreadsheet, which does not count the line breaks within cells.
 	rowNumber, cellLineBreakCount int
@@ -167,8 +168,10 @@ func isEmptyRecord(record []string) bool {
 // Shopify image row, or it is a WooCommerce parent product, whose variations have rows of their own.
 func (t *table) isSkipped() bool {
 	productType := strings.ToLower(strings.TrimSpace(t.getRawCell(t.typeIndex)))
-	if productType == "variable" || productType == "grouped" {
-		return t.indexes[priceField] >= 0 && strings.TrimSpace(t.getRawCell(t.indexes[priceField])) == ""
+	if isParent := productType == "variable" || productType == "grouped"; isParent && t.indexes[priceField] >= 0 {
+		return strings.TrimSpace(t.getRawCell(t.indexes[priceField])) == ""
+	} else if isParent && t.indexes[salePriceField] >= 0 {
+		return strings.TrimSpace(t.getRawCell(t.indexes[salePriceField])) == ""
 	}
 	return !slices.ContainsFunc(t.columns, func(c column) bool { return t.getCell(c) != "" })
 }
