@@ -164,7 +164,7 @@ func TestBackupThatRepeatsItsBarrierHasChecksumsOfItsItems(t *testing.T) {
 		} else if action.Section == schema.RowSection && (firstEpoch.CompareAndSwap(0, action.Number) || firstEpoch.Load() == action.Number) {
 			// The barrier is lost once the refund has been copied.
 			chunkPaths, _ := filepath.Glob(filepath.Join(path, "chunks", "*.zst"))
-			action.Number++
+			action.Number--
 			return len(chunkPaths) == 0, false
 		}
 		return false, false
