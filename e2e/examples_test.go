@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
@@ -100,6 +101,12 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	if account, err := store.GetAccount(t.Context(), "guest"); !errors.Is(err, client.NotFound) {
 		t.Errorf("got the guest's account %+v and error %v, expected %v", account, err, client.NotFound)
 	}
+
+	sale := &client.Sale{Price: 70, StartsAt: time.Now().Add(-time.Hour), EndsAt: time.Now().Add(time.Hour)}
+	_, err := store.CreateSKUs(t.Context(), []client.NewSKU{{SKU: "lamp", Price: 100, Stock: 1, Sale: sale}})
+	c.RequireNoError(err)
+	output = runExample("checkout", c.Tokens.Storefront[0], "-customer", "guest", "-sku", "lamp", "-cart", "cart-7", "-authorization", "auth_7")
+	requireOutput(output, "order "+parseOrderID(output)+", total 70, replayed false\n")
 }
 
 // startLossyProxy leaves a checkout's outcome unknown: it answers the first attempt with 504, and the next with 401.

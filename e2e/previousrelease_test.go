@@ -18,15 +18,19 @@ import (
 var previousRelease = flag.String("previous-release", "67b5aa4f", "the Git revision of the release with the cluster version golden.Released")
 
 func buildPreviousRelease(t *testing.T) (binaryPath string) {
+	return buildRevision(t, *previousRelease, "./cmd/checkoutdb")
+}
+
+func buildRevision(t *testing.T, revision, packagePath string) (binaryPath string) {
 	directory := t.TempDir()
-	archive, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "checkoutdb")
-	if _, err := clustertest.RunProgram(t.Context(), clustertest.GetModuleRoot(t), "git", "archive", "--output", archive, *previousRelease); err != nil {
+	archive, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, filepath.Base(packagePath))
+	if _, err := clustertest.RunProgram(t.Context(), clustertest.GetModuleRoot(t), "git", "archive", "--output", archive, revision); err != nil {
 		if os.Getenv("CI") != "" {
-			t.Fatalf("CI is set, but this checkout lacks the previous release %s: %v", *previousRelease, err)
+			t.Fatalf("CI is set, but this checkout lacks the previous release %s: %v", revision, err)
 		}
 		t.Skipf("this checkout lacks the previous release: %v", err)
 	}
-	for _, command := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-buildvcs=false", "-o", binaryPath, "./cmd/checkoutdb"}} {
+	for _, command := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-buildvcs=false", "-o", binaryPath, packagePath}} {
 		if _, err := clustertest.RunProgram(t.Context(), directory, command[0], command[1:]...); err != nil {
 			t.Fatal(err)
 		}

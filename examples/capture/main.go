@@ -5,7 +5,8 @@
 //
 // An event has two identifiers. EventID names the movement of money, and Refund.RefundID the occurrence. They differ
 // after a restore has lost a refund that is then repeated: the card must not be refunded again, but the books need the new refund.
-// The database has also forgotten what such a refund has paid, so this consumer never returns more than the card has left.
+// The database has also forgotten what it has paid, and a lost order can be placed again with its authorization. So this
+// consumer keeps a ledger, captures an authorization once, and never returns more than the card has left.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/events.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
@@ -15,14 +16,12 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
 	"log"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -53,6 +52,10 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 		return err
 	}
 	defer store.Close()
+	payments := ledger(cursorPath + ".refunds")
+	if err := payments.createDirectory(); err != nil {
+		return err
+	}
 	saved, err := os.ReadFile(cursorPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -61,7 +64,7 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 		page, err := store.GetEvents(context.Background(), options)
 		if errors.Is(err, client.CursorInvalidated) {
 			// Repeated events move no money, so reading the feed again is safe.
-			log.Print("the database was rolled back: reading the feed from its start; refund any captured order that it no longer has")
+			log.Print("the database was rolled back: reading the feed from its start; refund any captured authorization that no order has any more")
 			options.Cursor = ""
 			continue
 		}
@@ -69,7 +72,7 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 			return err
 		}
 		for _, event := range page.Data {
-			if err := errors.Join(settlePayment(event, cursorPath+".refunds"), recordRefund(event)); err != nil {
+			if err := handleEvent(event, payments); err != nil {
 				return err
 			}
 		}
@@ -84,47 +87,42 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 	}
 }
 
+// handleEvent stops at a type from a later release, because both skipping it and guessing could move the wrong money.
+func handleEvent(event client.Event, payments ledger) error {
+	switch event.Type {
+	case client.EventOrderCommitted, client.EventOrderRefunded, client.EventOrderPartiallyRefunded:
+		return errors.Join(settlePayment(event, payments), recordRefund(event))
+	}
+	return fmt.Errorf("event %s has the unknown type %q; upgrade this consumer", event.EventID, event.Type)
+}
+
 // settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
 // so that a repeated event moves no money.
-func settlePayment(event client.Event, refundDirectory string) (err error) {
+func settlePayment(event client.Event, payments ledger) error {
 	order := event.Order
 	if order.Payment.Authorization == "" {
 		return nil // The order was paid from a stored balance, which also gets its refund.
 	}
+	captured, err := payments.reserveCapture(order)
+	if err != nil {
+		return err
+	}
 	action, amount := "capture", order.Total // The total can be less than the authorized amount.
 	if event.Refund != nil {
 		action = "refund" // An order can have several refunds, each with its own EventID.
-		if amount, err = reserveRefund(event, refundDirectory); err != nil {
+		if amount, err = payments.reserveRefund(event, captured); err != nil {
 			return err
 		}
+	} else if captured.OrderID != order.OrderID {
+		_, err = fmt.Printf("review order %s of %d: %s was already captured, for order %s of %d\n",
+			order.OrderID, order.Total, order.Payment.Authorization, captured.OrderID, captured.Amount)
+		return err
 	}
 	if amount == 0 {
 		return nil // A refund can return only units.
 	}
 	_, err = fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
 	return err
-}
-
-// reserveRefund returns the amount to pay for an EventID, which never changes, and is at most what the order's other
-// refunds have left. One file per order stands in for a table outside checkoutdb, or for the processor's list of refunds.
-func reserveRefund(event client.Event, directory string) (int64, error) {
-	path, amounts := filepath.Join(directory, event.OrderID), map[string]int64{}
-	saved, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(saved, &amounts)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = os.MkdirAll(directory, 0o755)
-	}
-	if amount, isReserved := amounts[event.EventID]; isReserved || err != nil {
-		return amount, err
-	}
-	remainder := event.Order.Total
-	for _, amount := range amounts {
-		remainder -= amount
-	}
-	amounts[event.EventID] = min(event.Refund.Amount, remainder)
-	saved, _ = json.Marshal(amounts) // It cannot fail for this type.
-	return amounts[event.EventID], replaceFile(path, saved)
 }
 
 // recordRefund stands in for the books. Store one row per EventID, and replace it if its RefundID differs: the database has
@@ -136,17 +134,4 @@ func recordRefund(event client.Event) error {
 	}
 	_, err := fmt.Printf("record %s for order %s: %d, restock %t (row %s)\n", refund.RefundID, event.OrderID, refund.Amount, refund.Restock, event.EventID)
 	return err
-}
-
-// replaceFile is atomic.
-func replaceFile(path string, content []byte) error {
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }

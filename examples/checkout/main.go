@@ -54,13 +54,17 @@ func buySKU(config client.Config, customerID, skuName, key, authorization string
 	if err != nil {
 		return err
 	}
+	price := sku.Price // The store checks it again, by its own time.
+	if now := time.Now(); sku.Sale != nil && !now.Before(sku.Sale.StartsAt) && now.Before(sku.Sale.EndsAt) {
+		price = sku.Sale.Price
+	}
 	checkout := client.CheckoutRequest{
 		CustomerID:     customerID,
 		IdempotencyKey: key,
-		Lines:          []client.Line{{SKU: skuName, Quantity: 1, UnitPrice: sku.Price}},
+		Lines:          []client.Line{{SKU: skuName, Quantity: 1, UnitPrice: price}},
 	}
 	if authorization != "" {
-		checkout.Payment = client.Payment{Authorization: authorization, Amount: sku.Price}
+		checkout.Payment = client.Payment{Authorization: authorization, Amount: price}
 	}
 	order, err := store.Checkout(ctx, checkout)
 	if errors.Is(err, client.IdempotencyKeyReused) {

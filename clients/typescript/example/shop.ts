@@ -10,6 +10,7 @@ export interface Processor {
   voidAuthorization(authorization: string): Promise<void>;
   capture(key: string, authorization: string, amount: number): Promise<void>;
   refund(key: string, authorization: string, amount: number): Promise<void>;
+  listCaptures(authorization: string): Promise<{ key: string; amount: number }[]>;
   listRefunds(authorization: string): Promise<{ key: string; amount: number }[]>;
 }
 
@@ -35,13 +36,23 @@ export async function payForHold(client: Client, processor: Processor, hold: Hol
   return outcome;
 }
 
-/** Moves the money of one event. event_id makes a repeat harmless. */
-export async function settleEvent(processor: Processor, { event_id, order, refund }: FeedEvent): Promise<void> {
+const eventTypes: string[] = ["order.committed", "order.refunded", "order.partially_refunded"];
+
+const sumAmounts = (movements: { amount: number }[]) => movements.reduce((sum, { amount }) => sum + amount, 0);
+
+/** Moves the money of one event. event_id makes a repeat harmless. After a restore, only the processor knows what the card has paid and received. */
+export async function settleEvent(processor: Processor, { event_id, type, order, refund }: FeedEvent): Promise<void> {
+  if (!eventTypes.includes(type)) throw new Error(`event ${event_id} has the unknown type ${type}; upgrade this consumer`);
   if (!order.payment) return;
   const { authorization } = order.payment;
-  if (!refund) return processor.capture(event_id, authorization, order.total);
-  // After a restore, the store may have forgotten refunds that the card has received.
+  const captures = await processor.listCaptures(authorization);
+  if (!refund) {
+    if (captures.length === 0) return processor.capture(event_id, authorization, order.total);
+    // A retry has placed an order again that a restore had lost.
+    if (!captures.some(({ key }) => key === event_id)) console.warn(`review order ${order.order_id} of ${order.total}: ${sumAmounts(captures)} of ${authorization} was already captured`);
+    return;
+  }
   const paid = await processor.listRefunds(authorization);
-  const amount = Math.min(refund.amount, paid.reduce((remainder, { amount }) => remainder - amount, order.total));
+  const amount = Math.min(refund.amount, sumAmounts(captures) - sumAmounts(paid));
   if (amount > 0 && !paid.some(({ key }) => key === event_id)) await processor.refund(event_id, authorization, amount);
 }

@@ -18,12 +18,19 @@ const createClient = (role: string) => new Client({ endpoints: [nodeUrl], token:
 const client = createClient("storefront");
 
 const printCall = (...words: unknown[]) => Promise.resolve(console.log(...words));
+const movements = new Map<string, { key: string; amount: number }[]>();
+const listMovements = (action: string, authorization: string) => Promise.resolve(movements.get(`${action} ${authorization}`) ?? []);
+async function moveMoney(action: string, key: string, authorization: string, amount: number): Promise<void> {
+  movements.set(`${action} ${authorization}`, [...(await listMovements(action, authorization)), { key, amount }]);
+  await printCall(action, amount, authorization, key);
+}
 const processor: Processor = {
   authorize: (key) => Promise.resolve(`auth/${key}`),
   voidAuthorization: (authorization) => printCall("void", authorization),
-  capture: (key, authorization, amount) => printCall("capture", amount, authorization, key),
-  refund: (key, authorization, amount) => printCall("refund", amount, authorization, key),
-  listRefunds: () => Promise.resolve([]),
+  capture: (key, authorization, amount) => moveMoney("capture", key, authorization, amount),
+  refund: (key, authorization, amount) => moveMoney("refund", key, authorization, amount),
+  listCaptures: (authorization) => listMovements("capture", authorization),
+  listRefunds: (authorization) => listMovements("refund", authorization),
 };
 
 const escapeHtml = (value: string | number) => String(value).replace(/[&<>"']/g, (character) => `&#${character.charCodeAt(0)};`);

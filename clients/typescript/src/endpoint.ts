@@ -5,6 +5,9 @@ const pingTimeoutMs = 500;
 const avoidanceMs = 3000;
 /** Unsent bodies count, so with the default of 10 a burst of calls gets its own responses refused. */
 const maxSessionMegabytes = 1000;
+/** It covers the largest page. The default of 64 KiB allows only that much per round trip. */
+const receiveWindowBytes = 16 << 20;
+const maxConnectTimeoutMs = 16_000;
 
 export interface Response {
   status: number;
@@ -16,6 +19,8 @@ export interface Response {
 export class Endpoint {
   #connection: Connection | undefined;
   #avoidedUntil = 0;
+  /** How long a connect outlasts the timeouts of attempts. It doubles, because new calls keep arriving with the shortest timeout. */
+  connectTimeoutMs = 0;
 
   constructor(
     readonly url: URL,
@@ -41,17 +46,25 @@ export class Endpoint {
 }
 
 class Connection {
+  readonly #endpoint: Endpoint;
   readonly #host: string;
+  readonly #startTime = performance.now();
   readonly #session: http2.ClientHttp2Session;
   readonly #socketController = new AbortController();
   #streamCount = 0;
   #isProbing = false;
+  #receivedChunkCount = 0;
 
   constructor(endpoint: Endpoint) {
+    this.#endpoint = endpoint;
     this.#host = endpoint.url.host;
     // api-bundle.pem has the nodes' certificates, without their authority.
     const options = { ca: endpoint.ca, allowPartialTrustChain: true, maxSessionMemory: maxSessionMegabytes, signal: this.#socketController.signal };
-    this.#session = http2.connect(endpoint.url, options);
+    this.#session = http2.connect(endpoint.url, { ...options, settings: { initialWindowSize: receiveWindowBytes } });
+    this.#session.on("connect", () => {
+      endpoint.connectTimeoutMs = 0;
+      if (!this.#session.destroyed) this.#session.setLocalWindowSize(receiveWindowBytes);
+    });
     this.#session.on("error", () => endpoint.avoid()); // Each stream gets the error too.
     this.#session.unref(); // Only the timer of an attempt keeps the process alive.
   }
@@ -71,7 +84,10 @@ class Connection {
     }, timeoutMs);
     this.#streamCount++;
     try {
-      return await exchange(stream, body);
+      return await exchange(stream, body, () => {
+        this.#receivedChunkCount++;
+        timer.refresh();
+      });
     } catch (error) {
       // Node.js leaves a session open that has used up its stream IDs or its memory, and fails each later stream.
       if (!isTimedOut && !signal?.aborted) this.close();
@@ -97,9 +113,19 @@ class Connection {
   #probe(): void {
     if (this.#isProbing || this.#session.destroyed) return;
     const failure = new Error(`${this.#host} does not answer`);
-    if (this.#session.connecting) return this.#destroy(failure);
+    if (this.#session.connecting) {
+      const ageMs = performance.now() - this.#startTime;
+      if (ageMs < this.#endpoint.connectTimeoutMs) return;
+      this.#endpoint.connectTimeoutMs = Math.min(2 * ageMs, maxConnectTimeoutMs);
+      return this.#destroy(failure);
+    }
     this.#isProbing = true;
-    const timer = setTimeout(() => this.#destroy(failure), pingTimeoutMs).unref();
+    let chunkCount = this.#receivedChunkCount;
+    const timer = setTimeout(() => {
+      if (chunkCount === this.#receivedChunkCount) return this.#destroy(failure);
+      chunkCount = this.#receivedChunkCount; // The answer is behind a long response.
+      timer.refresh();
+    }, pingTimeoutMs).unref();
     this.#session.ping(() => {
       this.#isProbing = false;
       clearTimeout(timer);
@@ -107,12 +133,15 @@ class Connection {
   }
 }
 
-function exchange(stream: http2.ClientHttp2Stream, body: string | undefined): Promise<Response> {
+function exchange(stream: http2.ClientHttp2Stream, body: string | undefined, reportProgress: () => void): Promise<Response> {
   return new Promise((resolve, reject) => {
     let response: Response | undefined;
     stream.setEncoding("utf8");
     stream.on("response", (headers) => (response = { status: headers[":status"] ?? 0, headers, body: "" }));
-    stream.on("data", (chunk: string) => response && (response.body += chunk));
+    stream.on("data", (chunk: string) => {
+      if (response) response.body += chunk;
+      reportProgress();
+    });
     stream.on("error", reject);
     stream.on("close", () => {
       if (response && !stream.rstCode) resolve(response);

@@ -16,7 +16,7 @@ export interface ClientOptions {
   token: string;
   /** The content of api-bundle.pem, for https. */
   ca?: string | Buffer;
-  /** The limit of a first attempt, 1,000 by default. Each timeout doubles it, up to 8 times the value. */
+  /** The limit of a first attempt's wait for a response or for its next bytes, 1,000 by default. Each timeout doubles it, up to 8 times the value. */
   attemptTimeoutMs?: number;
   /** The time after which a call gives up, 30,000 by default. */
   retryTimeoutMs?: number;
@@ -73,7 +73,6 @@ export class Transport {
 
   /** Returns a success, or a keyed write's decline. A write fails with OutcomeUnknownError unless it has certainly stored nothing. */
   async call(request: Request): Promise<Reply> {
-    request.signal?.throwIfAborted();
     // Each call in progress has one listener, and any number of calls may share a signal.
     if (request.signal) setMaxListeners(0, request.signal);
     const headers = this.#createHeaders(request);

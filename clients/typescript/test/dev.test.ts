@@ -54,11 +54,26 @@ test("a hold is released, and an order is refunded in part", async () => {
 
 test("a closing refund pays only what a partial one that a restore lost has left", async () => {
   const paid = [{ key: "lost", amount: 100 }];
-  const processor = { listRefunds: () => Promise.resolve(paid), refund: (key: string, _: string, amount: number) => Promise.resolve(void paid.push({ key, amount })) };
-  const event = { event_id: "closing", order: { total: 300, payment: { authorization: "card" } }, refund: { amount: 300 } };
+  const processor = {
+    listCaptures: () => Promise.resolve([{ key: "order", amount: 300 }]),
+    listRefunds: () => Promise.resolve(paid),
+    refund: (key: string, _: string, amount: number) => Promise.resolve(void paid.push({ key, amount })),
+  };
+  const event = { event_id: "closing", type: "order.refunded", order: { total: 300, payment: { authorization: "card" } }, refund: { amount: 300 } };
   await settleEvent(processor as unknown as Processor, event as FeedEvent);
   await settleEvent(processor as unknown as Processor, event as FeedEvent);
   assert.deepEqual(paid.slice(1), [{ key: "closing", amount: 200 }]);
+});
+
+test("an authorization is captured once although a restore has lost its order, and an unknown type moves nothing", async (t) => {
+  const warn = t.mock.method(console, "warn", () => {});
+  const captures: { key: string; amount: number }[] = [];
+  const processor = { listCaptures: () => Promise.resolve(captures), capture: (key: string, _: string, amount: number) => Promise.resolve(void captures.push({ key, amount })) };
+  const settle = (event_id: string, type: string) => settleEvent(processor as unknown as Processor, { event_id, type, order: { total: 300, payment: { authorization: "card" } } } as FeedEvent);
+  await assert.rejects(settle("later", "order.later"), /unknown type/);
+  for (const eventId of ["lost", "lost", "repeated"]) await settle(eventId, "order.committed");
+  assert.deepEqual(captures, [{ key: "lost", amount: 300 }]);
+  assert.equal(warn.mock.callCount(), 1);
 });
 
 test("a body that is too large is refused, and later calls succeed", async () => {

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import dns from "node:dns";
 import http2 from "node:http2";
 import { type AddressInfo, connect } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { test, type TestContext } from "node:test";
 
 import { ApiError, Client, type ClientOptions, OutcomeUnknownError } from "../src/index.js";
@@ -25,7 +27,7 @@ async function startMock(t: TestContext, answers: Answer[], options?: Partial<Cl
   await once(server.listen(0, "127.0.0.1"), "listening");
   const client = new Client({ endpoints: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "token", attemptTimeoutMs: 60_000, ...options });
   t.after(() => (client.close(), server.close()));
-  return { client, keys };
+  return { client, keys, server };
 }
 
 test("every transient failure is retried with the same key", async (t) => {
@@ -50,6 +52,8 @@ test("an aborted write has an unknown outcome, and an aborted read has the signa
   const { client } = await startMock(t, ["silence"]);
   await assert.rejects(client.checkOut("alice", "k", cart, { signal: AbortSignal.timeout(50) }), OutcomeUnknownError);
   await assert.rejects(client.getOrder("order", { signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
+  await assert.rejects(client.checkOut("alice", "k", cart, { signal: AbortSignal.abort() }), OutcomeUnknownError);
+  await assert.rejects(client.getOrder("order", { signal: AbortSignal.abort() }), { name: "AbortError" });
 });
 
 test("invalid arguments send nothing", async (t) => {
@@ -79,6 +83,33 @@ test("a connection without stream IDs is replaced", async (t) => {
   (connectMock.mock.calls[0]?.result as unknown as { setNextStreamID(id: number): void }).setNextStreamID(2 ** 31 - 1);
   for (let i = 0; i < 3; i++) await client.checkOut("alice", "k", cart);
   assert.equal(connectMock.mock.callCount(), 2);
+});
+
+test("a response that keeps arriving outlasts the longest timeout, and has a window for a whole page", async (t) => {
+  const { client, server } = await startMock(t, ["silence"], { attemptTimeoutMs: 200, retryTimeoutMs: 20_000 });
+  let windowBytes = 0;
+  server.on("stream", (stream) => {
+    stream.respond({ ":status": 200 });
+    void (async () => {
+      for (let i = 0; i < 200 && stream.writable; i++) await sleep(10, stream.write(" "));
+      windowBytes = Math.min(stream.session?.remoteSettings.initialWindowSize ?? 0, stream.session?.state.remoteWindowSize ?? 0);
+      if (stream.writable) stream.end('{"order_id": "order"}');
+    })();
+  });
+  assert.equal((await client.getOrder("order")).order_id, "order");
+  assert.ok(windowBytes > 8 << 20, `the window has ${windowBytes} bytes`);
+});
+
+test("new calls do not keep a slow name lookup from ending", async (t) => {
+  const { server } = await startMock(t, [201]);
+  const lookup = (_host: string, options: { all?: boolean }, callback: (...results: unknown[]) => void) =>
+    setTimeout(() => callback(null, options.all ? [{ address: "127.0.0.1", family: 4 }] : "127.0.0.1", 4), 600);
+  t.mock.method(dns, "lookup", lookup);
+  const client = new Client({ endpoints: [`http://localhost:${(server.address() as AddressInfo).port}`], token: "token", attemptTimeoutMs: 200, retryTimeoutMs: 10_000 });
+  const controller = new AbortController();
+  const interval = setInterval(() => void client.checkOut("bob", "k", cart, { signal: controller.signal }).catch(() => {}), 20);
+  t.after(() => (clearInterval(interval), controller.abort(), client.close()));
+  assert.equal((await client.checkOut("alice", "k", cart)).status, "committed");
 });
 
 test("calls share a signal without a warning", async (t) => {

@@ -1,0 +1,10 @@
+# After a restore, a retry was captured twice on one authorization (N107)
+
+- **Found by** an independent tester of the clients (a model).
+- **Symptom:** a restore lost a captured order. The shopper's retry had the same key and authorization, and both example consumers captured 12,900 again.
+- **Cause:** the repeated order has a new `order_id`, and so a new `event_id`. The guide limited refunds by what the card had received, but not captures.
+- **Fix:** the guide and both examples capture an authorization once, by a record outside the database, and limit refunds by that capture, whichever order they name. The repeated order is reported for review, because its total can differ.
+  The Go example's ledger also syncs its directory now (part of N175).
+- **Rejected:** an `event_id` that derives from the authorization, or the authorization as the processor's key. Either changes the key of captures that released consumers have made, so the next reading of the feed from its start would capture them all again.
+- **Tests:** `TestOrderThatRepeatsLostOneMovesNoMoreMoney`, and "an authorization is captured once" in `clients/typescript/test/dev.test.ts`.
+- **Cost:** a consumer makes one more lookup per event. The Go example writes one synced file per card order.
