@@ -20,7 +20,7 @@ type nodeCommand struct {
 	configFlag
 	Name                 string        `required:"" help:"This node's name in cluster.toml."`
 	Data                 string        `required:"" placeholder:"DIR" help:"Data directory. It is created if it is missing."`
-	RunDir               string        `env:"RUNTIME_DIRECTORY" placeholder:"DIR" help:"Memory-backed directory that a reboot clears. Without it, every restart counts as a reboot."`
+	RunDir               string        `env:"RUNTIME_DIRECTORY" placeholder:"DIR" help:"Memory-backed directory that a reboot clears. Default: the node's directory in /dev/shm."`
 	PeerListenAddress    string        `placeholder:"[HOST]:PORT" help:"Bind this address instead of peer_address, as behind NAT or a port mapping."`
 	APIListenAddress     string        `name:"api-listen-address" placeholder:"[HOST]:PORT" help:"Bind this address instead of api_address."`
 	LogLevel             slog.Level    `default:"info" help:"Minimum level of log records: debug, info, warn or error."`

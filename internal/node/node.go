@@ -42,7 +42,7 @@ const (
 // Options configures a node.
 type Options struct {
 	ConfigDirectory, Name, DataDirectory string
-	// RunDirectory is memory-backed. Without it, every restart counts as a reboot.
+	// RunDirectory is memory-backed. It defaults to the directory of the high-water marks.
 	RunDirectory         string
 	Listen               ListenAddresses
 	ZoneRoundTrip        time.Duration

@@ -186,6 +186,14 @@ type segmentStart struct {
 	frame    frame
 }
 
+// getHeaderSize returns the size that the start of a segment states for its preamble and first frame. It may be corrupt.
+func getHeaderSize(data []byte) int {
+	if len(data) < preambleSize+frameHeaderSize {
+		return 0
+	}
+	return preambleSize + frameHeaderSize + int(byteOrder.Uint32(data[preambleSize+4:]))
+}
+
 // parseSegmentStart returns nil, and no error, if data does not start with an intact header.
 func parseSegmentStart(data []byte) (*segmentStart, error) {
 	if len(data) < preambleSize {

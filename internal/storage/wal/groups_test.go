@@ -47,3 +47,21 @@ func TestGroupThatOneStartOmitsKeepsItsRecordsUnlessItIsDeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestLogOfManyGroupsIsIntactAfterRestart(t *testing.T) {
+	options := Options{Files: NewMemoryFileSystem(), Marks: watermark.NewMemoryStore(), SegmentSize: 4 << 20}
+	for group := range layout.GroupID(4096) {
+		options.Groups = append(options.Groups, group)
+	}
+	log, _, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, log.Append([]raftlog.Record{{Group: 1, State: verifiedState, Entries: []raftlog.Entry{{Index: 1, Term: 1}}}}))
+	requireNoError(t, log.Close())
+	options.Groups = options.Groups[:2] // The header's size does not depend on the groups of this start.
+	log, logs, err := Open(options)
+	requireNoError(t, err)
+	if len(logs[1].Entries) != 1 || !logs[1].State.IsVerified || log.GetDamage() != nil {
+		t.Errorf("the group has %+v and the damage %v, expected its entry and a verified state", logs[1], log.GetDamage())
+	}
+	requireNoError(t, log.Close())
+}

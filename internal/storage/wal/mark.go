@@ -7,8 +7,17 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
+// runDirectoryMarkVersion is the format version of the release 47213b0. The marks of version 3 did not say whether their
+// log had served, so they could accuse the latest disk.
+const runDirectoryMarkVersion = 4
+
 // selectMark chooses the mark by which the log with the newest segment is judged.
 func (r *recovery) selectMark(newest storedSegment) error {
+	if newest.version == runDirectoryMarkVersion {
+		if err := r.options.Marks.ImportMark(newest.Incarnation); err != nil {
+			return fmt.Errorf("import the high-water mark of the previous format: %w", err)
+		}
+	}
 	mark, canProve, err := r.options.Marks.SelectMark(newest.Incarnation)
 	if mark != nil && !newest.ancestry.covers(mark) { // Otherwise the disk has been on another machine since.
 		r.mark, r.isMarkPresent, r.isMarkConsistent, r.isMarkCurrent = *mark, true, true, canProve

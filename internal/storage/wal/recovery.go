@@ -174,18 +174,23 @@ func (r *recovery) findLastSequence(stored storedSegment) (sequence uint64, err 
 // isStartMissing reports whether the oldest needed segment is absent.
 func (r *recovery) isStartMissing() bool { return r.segments[0].number > r.firstNeeded }
 
+// commonHeaderSize covers the header of a segment with a few hundred groups.
+const commonHeaderSize = 64 << 10
+
 // readHeaders returns the segments in ascending order, and the names of the files that have no intact header.
 func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, err error) {
 	names, err := r.options.Files.ListFiles()
 	if err != nil {
 		return nil, nil, err
 	}
-	maxHeaderSize := 64<<10 + 128*(len(r.groups)+len(r.options.DeletedGroups))
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
-		data, err := r.readSegment(name, maxHeaderSize)
+		data, err := r.readSegment(name, commonHeaderSize)
+		if size := getHeaderSize(data); err == nil && size > len(data) {
+			data, err = r.readSegment(name, size)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

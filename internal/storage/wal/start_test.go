@@ -11,7 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
-// testMachine starts one node's log with the marks of this machine. Index 0 of runDirectories stands for none.
+// testMachine starts one node's log with the marks of this machine. Index 0 of runDirectories stands for the default.
 type testMachine struct {
 	*testing.T
 	clusterID      string
@@ -24,7 +24,9 @@ func newTestMachine(t *testing.T) *testMachine {
 	parent, err := os.MkdirTemp("/dev/shm", "checkoutdb-test-")
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, os.RemoveAll(parent)) })
-	return &testMachine{t, rand.Text(), []string{"", parent + "/1", parent + "/2", parent + "/3"}}
+	clusterID := rand.Text()
+	t.Cleanup(func() { requireNoError(t, os.RemoveAll("/dev/shm/checkoutdb-node-test@"+clusterID)) })
+	return &testMachine{t, clusterID, []string{"", parent + "/1", parent + "/2", parent + "/3"}}
 }
 
 // runNode returns the state at the start. With isServing, the node then stores an entry as a verified member.
@@ -42,9 +44,8 @@ func (m *testMachine) runNode(disk *MemoryFileSystem, runIndex int, isServing bo
 	return stored[testGroups[0]].State
 }
 
-// TestEverySequenceOfStartsInOneBoot gives each start a run directory or none, and the latest disk, an empty one, or a
-// copy from before the last write. The latest disk must never be flagged, and no other one may be verified or go unflagged
-// after a start with a run directory.
+// TestEverySequenceOfStartsInOneBoot gives each start a run directory or the default, and the latest disk, an empty one, or a
+// copy from before the last write. The latest disk must never be flagged, and no other one may be verified or go unflagged.
 func TestEverySequenceOfStartsInOneBoot(t *testing.T) {
 	const latestDisk, emptyDisk, oldCopy, diskKindCount, runCount, startCount = 0, 1, 2, 3, 3, 3
 	sequenceCount := 1
@@ -63,8 +64,8 @@ func TestEverySequenceOfStartsInOneBoot(t *testing.T) {
 				sequence /= diskKindCount * runCount
 				disk := map[int]*MemoryFileSystem{latestDisk: latest, emptyDisk: NewMemoryFileSystem(), oldCopy: former}[kind]
 				former = latest.Clone()
-				expected := raftlog.ReplicaState{RecoveryState: raftlog.RecoveryState{IsVerified: kind == latestDisk && runIndex == lastRunIndex && runIndex > 0}}
-				if kind == oldCopy && lastRunIndex > 0 {
+				expected := raftlog.ReplicaState{RecoveryState: raftlog.RecoveryState{IsVerified: kind == latestDisk && runIndex == lastRunIndex}}
+				if kind == oldCopy {
 					expected.Damage = raftlog.RolledBack
 				}
 				if state := m.runNode(disk, runIndex, true); state.IsVerified != expected.IsVerified || state.Damage != expected.Damage {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // privateDirectory is a locked directory that only this user can access, in a parent that every user can write.
@@ -42,6 +44,17 @@ func openPrivateDirectory(path string, lockOperation int) (*privateDirectory, er
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil
+}
+
+// registerProcess reports whether another process of generation has registered, and still has the directory open. Of two that register at
+// once, at least one sees the other. The lock is shared, so that a paused process cannot block its successor.
+func (d *privateDirectory) registerProcess(generation uint64) (hasOtherProcess bool, err error) {
+	if err := unix.FcntlFlock(d.lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(generation), Len: 1}); err != nil {
+		return false, os.NewSyscallError("fcntl", err)
+	}
+	conflict := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(generation), Len: 1}
+	err = unix.FcntlFlock(d.lock.Fd(), unix.F_OFD_GETLK, &conflict)
+	return conflict.Type != unix.F_UNLCK, os.NewSyscallError("fcntl", err)
 }
 
 func (d *privateDirectory) checkOwner() error {

@@ -16,7 +16,8 @@ import (
 
 // A node's marks have one location per machine, so every start finds those of the last one, whatever its disk and its
 // flags. The record beside them names that start's run directory, which holds only a random token. The marks count while
-// the token is there, and prove a disk only for a start with the same run directory and generation.
+// the token is there, and prove a disk only for a start with the same run directory and generation, while no other process
+// of that generation runs.
 const (
 	defaultParent = "/dev/shm"
 	bootIDPath    = "/proc/sys/kernel/random/boot_id"
@@ -29,7 +30,7 @@ type Start struct {
 	ClusterID, NodeName string
 	// Generation counts the node's replacements. Another disk may have been this member in between.
 	Generation uint64
-	// RunDirectory is empty if the next start counts as a reboot.
+	// RunDirectory defaults to the directory of the marks.
 	RunDirectory string
 }
 
@@ -52,7 +53,7 @@ func identifyMachine() (machine, error) {
 }
 
 // Open records start as its node's last one, and returns the node's marks. The caller must hold the lock of the data
-// directory. The Store is nil if start has no run directory and no earlier start has left marks.
+// directory.
 func Open(start Start) (*Store, error) {
 	m, err := identifyMachine()
 	if err != nil {
@@ -77,11 +78,9 @@ func RemoveToken(start Start) error {
 
 func (m machine) openStore(start Start) (*Store, error) {
 	path := filepath.Join(m.parent, formatName(start))
+	start.RunDirectory = cmp.Or(start.RunDirectory, path)
 	files, err := openPrivateDirectory(path, syscall.LOCK_SH)
 	for errors.Is(err, fs.ErrNotExist) {
-		if start.RunDirectory == "" {
-			return nil, nil
-		}
 		m.removeObsoleteStores() // Only new directories make their number grow.
 		if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
@@ -93,7 +92,7 @@ func (m machine) openStore(start Start) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{files: files}
+	store := &Store{files: files, format4Directory: m.findFormat4Directory(start)}
 	if err := m.recordStart(store, files, start); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -102,6 +101,10 @@ func (m machine) openStore(start Start) (*Store, error) {
 
 // recordStart changes the marks before the record, so that it can be interrupted at any step.
 func (m machine) recordStart(store *Store, files *privateDirectory, start Start) error {
+	hasOtherProcess, err := files.registerProcess(start.Generation)
+	if err != nil {
+		return err
+	}
 	last, err := m.readRecord(files)
 	if err != nil {
 		return err
@@ -110,13 +113,14 @@ func (m machine) recordStart(store *Store, files *privateDirectory, start Start)
 		last = startRecord{}
 	}
 	current := startRecord{BootID: m.bootID, Generation: start.Generation, Token: cmp.Or(last.Token, rand.Text())}
-	if start.RunDirectory != "" {
-		if current.RunDirectory, err = filepath.Abs(start.RunDirectory); err != nil {
-			return err
-		}
+	if current.RunDirectory, err = filepath.Abs(start.RunDirectory); err != nil {
+		return err
 	}
 	switch last {
 	case current:
+		if hasOtherProcess { // One mark would prove both its disk and a copy of it.
+			return store.Revoke()
+		}
 		return nil
 	case startRecord{}:
 		err = files.removeFiles(recordName)
@@ -126,10 +130,8 @@ func (m machine) recordStart(store *Store, files *privateDirectory, start Start)
 	if err != nil {
 		return err
 	}
-	if current.RunDirectory != "" {
-		if err := writeToken(getTokenPath(current, files), current.Token); err != nil {
-			return fmt.Errorf("write the run directory: %w", err)
-		}
+	if err := writeToken(getTokenPath(current, files), current.Token); err != nil {
+		return fmt.Errorf("write the run directory: %w", err)
 	}
 	content, err := json.Marshal(current)
 	if err != nil {

@@ -1,8 +1,10 @@
 package watermark
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,7 +52,7 @@ func TestOnlyRepetitionOfLastStartIsProven(t *testing.T) {
 		{"another container has used the run directory", func(_ *machine, s *Start) { runProcess(t, newMachine(t), *s, none, false, servedMark) }, none, false},
 		{"a start without a run directory", func(m *machine, s *Start) {
 			runProcess(t, *m, Start{ClusterID: s.ClusterID, NodeName: s.NodeName}, servedMark, false, servedMark)
-		}, none, false},
+		}, servedMark, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			m, start := newMachine(t), newStart(t)
@@ -146,5 +148,47 @@ func TestConcurrentFirstStartsKeepTheirMarks(t *testing.T) {
 	processes.Wait()
 	for _, start := range starts {
 		runProcess(t, m, start, servedMark, true, servedMark)
+	}
+}
+
+func TestDefaultRunDirectoryKeepsMarksUntilReboot(t *testing.T) {
+	var none HighWaterMark
+	m, start := newMachine(t), Start{ClusterID: "cluster", NodeName: "node"}
+	runProcess(t, m, start, none, false, servedMark)
+	m.removeObsoleteStores()
+	runProcess(t, m, start, servedMark, true, none)
+	m.bootID = "second-boot"
+	runProcess(t, m, start, none, false, none)
+}
+
+func TestMarkProvesNoDiskBesideAnotherProcess(t *testing.T) {
+	var none HighWaterMark
+	m, start := newMachine(t), newStart(t)
+	runProcess(t, m, start, none, false, servedMark)
+	first, err := m.openStore(start)
+	requireNoError(t, err)
+	defer first.Close()
+	requireMark(t, first, servedMark.Incarnation, servedMark, true)
+	runProcess(t, m, start, servedMark, false, none)
+}
+
+func TestMarkOfFormat4ShowsLossOnlyInItsBoot(t *testing.T) {
+	expected := HighWaterMark{Incarnation: LogIncarnation{7}, Last: Position{Sequence: 9, Checksum: 3}, FirstNeeded: 2}
+	content, _ := hex.DecodeString("07000000000000000000000000000000" + "0900000000000000" + "03000000" + "0200000000000000")
+	content = byteOrder.AppendUint32(content, crc32.Checksum(content, castagnoli))
+	for path, expectedMark := range map[string]HighWaterMark{
+		"node@cluster/boot-first-boot-generation-0/wal-mark":         expected,
+		"node@cluster/boot-first-boot-generation-1/wal-mark-earlier": expected,
+		"node@cluster/boot-earlier-boot-generation-0/wal-mark":       {},
+		"boot-first-boot-generation-0/wal-mark":                      {}, // Its owner is another node.
+	} {
+		m, start := newMachine(t), newStart(t)
+		path = filepath.Join(start.RunDirectory, path)
+		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+		store, err := m.openStore(start)
+		requireNoError(t, err)
+		requireNoError(t, store.ImportMark(expected.Incarnation))
+		requireMark(t, store, expected.Incarnation, expectedMark, false)
+		requireNoError(t, store.Close())
 	}
 }

@@ -28,6 +28,8 @@ type directory interface {
 type Store struct {
 	files  directory
 	buffer [markSize]byte
+	// format4Directory is empty, or the source of ImportMark.
+	format4Directory string
 }
 
 func (s *Store) readMark(name string) (*HighWaterMark, error) {
