@@ -10,6 +10,12 @@ import (
 
 // No participant stores a hold, so its records are all that is known of it. Each kept hold gets at most one end.
 
+type activeHold struct {
+	schema.HoldView
+	// isUnproven means that only tails have it, so it may have been aborted.
+	isUnproven bool
+}
+
 // linkHolds requires that the attempts ascend. An order is never voided for its hold: it has a charge, and may be shipped.
 func (s *slotMerge) linkHolds() {
 	for _, operation := range []schema.Operation{schema.Checkout, schema.ReleaseHold} {
@@ -61,17 +67,26 @@ func (s *slotMerge) postHold(a *attempt) {
 	record, request := a.record, new(schema.Request)
 	_ = request.Decode(bytes.Clone(record.Request)) // addRecord has decoded it.
 	hold := schema.NewHoldView(&record, request)
-	s.activeHolds = append(s.activeHolds, hold)
+	_, tailHolder := s.findTailEntry(a)
+	s.activeHolds = append(s.activeHolds, activeHold{hold, tailHolder != nil})
 	for _, line := range hold.Lines {
 		sku := s.getSKU(line.SKU)
 		sku.outflow, sku.isReferenced = sku.outflow+line.Quantity, true
 	}
 }
 
-// releaseUncoveredHolds ends the active holds of SKUs whose stock would be negative, oldest first, as after a lost release.
+// releaseUncoveredHolds ends the active holds of SKUs whose stock would be negative: unproven ones, and then the oldest, as after a lost release.
 // A compensation would instead leave units that do not exist, once those holds expire.
 func (m *merger) releaseUncoveredHolds() {
-	slices.SortStableFunc(m.activeHolds, func(a, b schema.HoldView) int { return int(a.CreatedAt - b.CreatedAt) })
+	slices.SortStableFunc(m.activeHolds, func(a, b activeHold) int {
+		switch {
+		case a.isUnproven == b.isUnproven:
+			return int(a.CreatedAt - b.CreatedAt)
+		case a.isUnproven:
+			return -1
+		}
+		return 1
+	})
 	for _, hold := range m.activeHolds {
 		i := slices.IndexFunc(hold.Lines, func(line schema.Line) bool { return m.skus[string(line.SKU)].computeQuantity() < 0 })
 		if i < 0 {

@@ -23,7 +23,8 @@ type merger struct {
 	// skus outlives the slots, because the orders of every slot change them.
 	skus map[string]*ledger
 	// activeHolds are the kept holds without an end.
-	activeHolds []schema.HoldView
+	activeHolds   []activeHold
+	unprovenSales []unprovenSale
 	// streams has what each participant's dump says about each order group.
 	streams map[*groupCopy][]*stream
 	// creations are those that some copy has prepared.
@@ -80,6 +81,9 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 		return nil, err
 	}
 	m.releaseUncoveredHolds()
+	if m.findOversoldAttempts() {
+		return nil, nil
+	}
 	m.finishSKUs()
 	if err := m.corrections.flush(); err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func (m *merger) emitItem(kind layout.Kind, section schema.Section, slot layout.
 	m.sorted.add(sortKey{uint64(groupIndex)<<groupShift | uint64(section)<<sectionShift | origin.Attempt.Term, origin.Attempt.Sequence}, item)
 }
 
-// emitRecord keeps the order of each source's feed. The events that no intact feed has follow, in the order of their attempts.
+// emitRecord keeps the order of each source's feed. The events without a feedPosition follow, in the order of their attempts.
 func (s *slotMerge) emitRecord(a *attempt) {
 	s.emitItem(layout.Order, schema.RecordSection, s.slot, a.id, a.encoded)
 	if entry, hasEvent := schema.NewFeedEntry(&a.record); hasEvent {

@@ -14,6 +14,7 @@ func (s *slotMerge) reconcile() {
 	s.selectRecords()
 	slices.SortFunc(s.attempts, func(a, b *attempt) int { return a.id.Attempt.Compare(b.id.Attempt) })
 	s.renumberRefunds()
+	s.orderRefundEvents()
 	s.linkHolds()
 	s.deriveFromRecords()
 	s.finishSlotRows()

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -67,6 +68,21 @@ func (s *slotMerge) renumberRefunds() {
 			part.Progress = a.order.refundStatus.Progress
 			a.record.Request = refund.Append(nil)
 			a.encoded = a.record.Append(nil)
+		}
+	}
+}
+
+// orderRefundEvents moves an event before the later refunds of its order, so that the feed has the order of renumberRefunds.
+// Events with one position are emitted in the order of their attempts.
+func (s *slotMerge) orderRefundEvents() {
+	nextPositions := map[*attempt]uint64{}
+	for _, a := range slices.Backward(s.attempts) {
+		order := cmp.Or(a.order, a)
+		if next := nextPositions[order]; next != 0 && (a.feedPosition == 0 || a.feedPosition > next) {
+			a.feedPosition = next
+		}
+		if a.isKept && a.isCommit(schema.Refund) {
+			nextPositions[order] = a.feedPosition
 		}
 	}
 }

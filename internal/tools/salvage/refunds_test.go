@@ -2,7 +2,10 @@ package salvage
 
 import (
 	"math/rand/v2"
+	"slices"
+	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -44,4 +47,27 @@ func renumberRefund(w *write, earlier []*write) *write {
 	part.Progress, _ = status.ComputeProgress(&w.order.request.Cart, &part)
 	renumbered.request.Refunded = &part
 	return &renumbered
+}
+
+func TestRecoveredRefundPrecedesLaterOnesOfItsOrderInFeed(t *testing.T) {
+	shared := newShop()
+	order := shared.sell("alice", "sale", "tent", 3)
+	first, second := shared.fork(1), shared.fork(2)
+	expected := []schema.AttemptID{order.attempt}
+	for i, h := range []*history{first, second} {
+		w := h.refund(order, string(rune('a'+i)), false)
+		w.request.Refunded = &schema.RefundedPart{IsRequested: true, Amount: 1}
+		w.request.Refunded.Progress, _ = new(schema.RefundStatus).ComputeProgress(&order.request.Cart, w.request.Refunded)
+		expected = append(expected, w.attempt)
+	}
+	expected = append(expected, second.sell("alice", "later", "tent", 1).attempt)
+	r := requireSalvage(t, second.dumpKinds(t, nil, layout.Order), first.dumpKinds(t, nil, layout.Inventory, layout.Payment))
+	var actual []schema.AttemptID
+	for _, item := range r.items[layout.Order][schema.EventSection] {
+		entry, _ := schema.DecodeFeedEntry(item)
+		actual = append(actual, entry.GetAttempt())
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the feed has the attempts %v, expected %v", actual, expected)
+	}
 }

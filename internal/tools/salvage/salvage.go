@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 )
 
@@ -44,7 +45,9 @@ type salvageRun struct {
 	// knownChargeRanges is from an earlier pass, or nil. isOrderKnownLost means that it has found a charge without an order.
 	knownChargeRanges chargeRanges
 	isOrderKnownLost  bool
-	output            *backupfile.Directory
+	// oversoldAttempts has the reasons for which earlier passes have taken sales for aborted.
+	oversoldAttempts map[schema.OrderID]string
+	output           *backupfile.Directory
 }
 
 // Run writes a backup into a new directory. It changes no source.
@@ -52,7 +55,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if len(options.Sources) == 0 {
 		return nil, errors.New("salvage needs at least one dump or backup")
 	}
-	r := &salvageRun{Options: options}
+	r := &salvageRun{Options: options, oversoldAttempts: map[schema.OrderID]string{}}
 	defer func() {
 		for _, directory := range r.directories {
 			directory.Close()

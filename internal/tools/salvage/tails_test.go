@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"fmt"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -93,5 +94,50 @@ func TestPatchThatSuccessorOverwroteIsLeftOut(t *testing.T) {
 	deposed.patchPrice("tent", 9)
 	if price := requireSalvage(t, deposed.dumpKinds(t, markTail, layout.Inventory), successor.dumpKinds(t, nil, allKinds...)).rows["tent"].Price; price != 1 {
 		t.Errorf("the price is %d, expected 1", price)
+	}
+}
+
+// findCustomerOfOtherGroup returns a customer whose order group is not that of alice, and that group.
+func findCustomerOfOtherGroup() (string, layout.GroupID) {
+	own := testLayout.FindGroup(layout.Order, layout.HashSlot([]byte("alice")))
+	for i := 0; ; i++ {
+		name := fmt.Sprint("bob-", i)
+		if group := testLayout.FindGroup(layout.Order, layout.HashSlot([]byte(name))); group != own {
+			return name, group
+		}
+	}
+}
+
+func TestTailWhoseUnitsWereSoldAgainIsLeftOut(t *testing.T) {
+	customer, otherGroup := findCustomerOfOtherGroup()
+	for soldAgainCount, expectedKeys := range map[int64][]string{96: nil, 98: {"second"}, 100: {"first", "second"}} {
+		deposed := newShop()
+		deposed.createAccount(customer, 100)
+		payments, successor, markTail := deposed.dumpKinds(t, nil, layout.Payment), deposed.fork(1), deposed.markUncommitted(len(deposed.writes))
+		deposed.sell("alice", "first", "tent", 2)
+		deposed.sell("alice", "second", "tent", 2)
+		successor.isServed = true
+		successor.sell(customer, "later", "tent", soldAgainCount)
+		r := requireSalvage(t, payments, deposed.writeDump(t, map[layout.GroupID]int{1 - otherGroup: len(deposed.writes)}, markTail),
+			successor.writeDump(t, map[layout.GroupID]int{otherGroup: len(successor.writes)}, nil), successor.dumpKinds(t, nil, layout.Inventory))
+		r.requireKeys(t, RecordVoided, expectedKeys...)
+		r.requireKeys(t, Compensation)
+		r.requireQuantities(t, 0, 46+2*int64(len(expectedKeys)))
+	}
+}
+
+func TestHoldInTailIsKeptUnlessItsUnitsAreNeeded(t *testing.T) {
+	for heldCount, expectedStock := range map[int64]int64{3: 87, 95: 90} {
+		deposed := newPlannedHistory()
+		inventory, successor := deposed.dumpKinds(t, nil, layout.Inventory), deposed.fork(1)
+		successor.isServed = true
+		successor.createSKU("unused", 0).code = schema.NotFound
+		deposed.hold("proven", 10)
+		markTail := deposed.markUncommitted(len(deposed.writes))
+		deposed.hold("unproven", heldCount)
+		successor.createSKU("unused", 0).code = schema.NotFound
+		r := requireSalvage(t, deposed.dumpKinds(t, markTail, layout.Order), inventory, successor.dumpKinds(t, nil, layout.Payment))
+		r.requireKeys(t, RecordVoided)
+		r.requireQuantities(t, expectedStock, 50)
 	}
 }
