@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
@@ -11,7 +13,7 @@ func TestStatusPageShowsSparesVersionsAndReplacement(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{SpareOrderNodeCount: 2, SparePaymentNodeCount: 1})
 	page := openStatusPage(t, c.ListAPIURLs()[1])
 	page.signIn(c.Tokens.Admin[0])
-	page.waitForText("#topology", `(?s)Cluster version\s+1\n.*Releases\s+\S+ on 13 nodes\n.*Order spares\s+2 of 2 healthy\n.*Payment spares\s+1 of 1 healthy\n.*Operations\s+none`)
+	page.waitForText("#topology", `(?s)Cluster version\s+`+fmt.Sprint(version.Supported.Max)+`\n.*Releases\s+\S+ on 13 nodes\n.*Order spares\s+2 of 2 healthy\n.*Payment spares\s+1 of 1 healthy\n.*Operations\s+none`)
 	page.waitForText("#zones", `spare-order-1\s*spare`)
 
 	c.RequireNoError(c.Kill("spare-order-2"))
