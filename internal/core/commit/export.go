@@ -51,7 +51,7 @@ func ExportScan(reader state.Reader, table state.Table, request *schema.Request,
 
 // exportRange returns a page of the values of table, for which isListed is true, with keys from start to before end.
 func exportRange(reader state.Reader, table state.Table, start, end []byte, request *schema.Request, isListed func([]byte) bool) schema.Response {
-	if len(request.Cursor) > 0 {
+	if string(request.Cursor) > string(start) { // The cursor of ExportBranches can be in an earlier range.
 		start = request.Cursor
 	}
 	page := schema.PageBuilder{Limit: request.Limit}

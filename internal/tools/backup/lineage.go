@@ -30,6 +30,8 @@ func (b *backupRun) findIncludedPoints(ctx context.Context) error {
 		}
 		if isIncluded {
 			b.includePoint(point.Manifest)
+		}
+		if isIncluded && point.Manifest.HasEqualChecksums() { // Otherwise every later point would inherit its defect.
 			b.base = point.Manifest
 		}
 	}

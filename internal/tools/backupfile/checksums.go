@@ -40,6 +40,9 @@ func hashFeedEntry(entry schema.FeedEntry) uint64 {
 	return xxh3.Hash(entry.Append(buffer[:0]))
 }
 
+// HasEqualChecksums reports whether the stored checksums of the records equal those of the other tables.
+func (m *Manifest) HasEqualChecksums() bool { return sumChecksums(m.Parts) == Checksums{} }
+
 // sumChecksums subtracts the other tables from the records, so both results are 0 for a consistent point.
 func sumChecksums(parts []*Part) (difference Checksums) {
 	for _, p := range parts {

@@ -22,7 +22,7 @@ func (d *Directory) Verify(ctx context.Context, m *Manifest) error {
 	}
 	isLegacy, verifyPart := m.Version == 1 || m.Version == 2, d.verifyFiles
 	// The release 67b5aa4f also summed the items of abandoned attempts, so only the items can prove a mismatch.
-	if isLegacy || sumChecksums(m.Parts) != (Checksums{}) {
+	if isLegacy || !m.HasEqualChecksums() {
 		verifyPart = d.verifyItems
 	}
 	if err := concurrent.RunForEach(ctx, slices.Values(m.Parts), runtime.GOMAXPROCS(0), verifyPart); err != nil {
