@@ -63,6 +63,23 @@ func areOtherCurrencies(first, second string) bool {
 	return firstSign != "" && secondSign != "" && firstSign != secondSign
 }
 
+// checkCurrencyCells refuses a record whose column of currencies contradicts the headings, the amounts or an earlier row.
+func (t *table) checkCurrencyCells(numbers *numberParser) error {
+	for _, index := range t.currencyIndexes {
+		symbol := strings.ToUpper(strings.TrimSpace(t.getRawCell(index)))
+		if getCurrencySign(symbol) == "" || slices.Contains(numbers.headingCurrencies, symbol) {
+			continue
+		}
+		for _, other := range append(slices.Clip(numbers.headingCurrencies), numbers.currencySymbol) {
+			if areOtherCurrencies(symbol, other) {
+				return fmt.Errorf("row %d has %.50q in the column %q, but other amounts are in %s; a cluster has one currency", t.rowNumber, symbol, t.header[index], other)
+			}
+		}
+		numbers.headingCurrencies = append(numbers.headingCurrencies, symbol)
+	}
+	return nil
+}
+
 // splitCurrency separates the number in text from its currency. If the rest is no currency, number is all of text.
 func splitCurrency(text string) (number, symbol string) {
 	if isDigits(text) {

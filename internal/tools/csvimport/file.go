@@ -39,7 +39,7 @@ type column struct {
 	field   field
 	name    string
 	aliases []string
-	// keywords occur in the normalized headings that could also mean the field. A column from --column has none.
+	// keywords occur in the normalized headings that could also mean the field; a final space matches the end. A column from --column has none.
 	keywords   []string
 	isOptional bool
 	isMoney    bool
@@ -59,12 +59,15 @@ const (
 func (k Kind) listColumns() []column {
 	if k == Accounts {
 		return []column{
-			{field: nameField, name: "customer_id", aliases: []string{"customer"}},
+			{
+				field: nameField, name: "customer_id", aliases: []string{"customer"},
+				keywords: []string{"customerid", "customernum", "customerno ", "customernr", "customercode", "customerkey", "customerref"},
+			},
 			{field: quantityField, name: "balance", keywords: []string{"balance"}, isMoney: true, parse: (*numberParser).parseMoney},
 		}
 	}
 	return append([]column{
-		{field: nameField, name: "sku", aliases: []string{"variant_sku"}, keywords: []string{"variantsku"}},
+		{field: nameField, name: "sku", aliases: []string{"variant_sku"}, keywords: []string{"sku"}},
 		{
 			field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"},
 			keywords: []string{"price"}, isMoney: true, parse: (*numberParser).parseMoney,
@@ -266,7 +269,7 @@ func (f *File) addRow(t *table, numbers *numberParser) error {
 		checkSale(&r, &t.errors)
 	}
 	f.rows = append(f.rows, r)
-	return cmp.Or(t.checkRivals(f.nameColumn, numbers.NumberFormat), t.checkDiscount(&r))
+	return cmp.Or(t.checkRivals(f.nameColumn, numbers.NumberFormat), t.checkDiscount(&r), t.checkCurrencyCells(numbers))
 }
 
 func (f *File) checkTotalsRow(errs *errorList) {

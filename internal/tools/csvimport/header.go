@@ -19,7 +19,12 @@ var (
 		"low", "min", "minimal", "minimum", "max", "maximum", "safety", "reorder", "reserved", "incoming", "sold", "pack",
 		"value", "id", "code", "status", "date", "location", "manage", "track", "credit",
 	}
+	// otherNameWords make a heading name another row, or something else about this one.
+	otherNameWords = []string{"parent", "supplier", "vendor", "manufacturer", "old", "previous", "related", "name", "description", "type", "status"}
 )
+
+// currencyColumn matches the headings of a row's currency. The words of its name do not count as other quantities.
+var currencyColumn = column{name: "sale_currency_code", keywords: []string{"currency"}}
 
 // normalizeHeading makes "Customer ID", "customer-id" and "customerId" equal.
 func normalizeHeading(heading string) string {
@@ -69,9 +74,12 @@ func (c column) matchesAlias(name, heading string) bool {
 
 // isPlausibleHeading reports whether a reader could take heading for c. A question, such as "In stock?", heads a flag.
 func (c column) isPlausibleHeading(heading string) bool {
-	hasKeyword := slices.ContainsFunc(c.keywords, func(keyword string) bool { return strings.Contains(normalizeHeading(heading), keyword) })
+	hasKeyword := slices.ContainsFunc(c.keywords, func(keyword string) bool { return strings.Contains(normalizeHeading(heading)+" ", keyword) })
 	isOtherQuantity := slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool {
 		word = strings.ToLower(word)
+		if c.field == nameField {
+			return slices.Contains(otherNameWords, word)
+		}
 		return slices.Contains(otherQuantityWords, word) && !slices.Contains(strings.Split(c.name, "_"), word)
 	})
 	return hasKeyword && !isOtherQuantity && !strings.Contains(heading, "?") && c.hasSameSymbols("", heading)
@@ -111,6 +119,9 @@ func (t *table) matchHeader() error {
 		return nil
 	}
 	for index, heading := range t.header {
+		if currencyColumn.isPlausibleHeading(heading) && !slices.Contains(t.indexes[:], index) {
+			t.currencyIndexes = append(t.currencyIndexes, index)
+		}
 		for _, c := range t.columns {
 			if t.indexes[c.field] >= 0 && !slices.Contains(t.indexes[:], index) && c.isPlausibleHeading(heading) {
 				t.rivalIndexes[c.field] = append(t.rivalIndexes[c.field], index)

@@ -104,3 +104,25 @@ func TestRivalWithUndecodableByteIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondNameOrCurrencyIsRefused(t *testing.T) {
+	for input, expectedError := range map[string]string{
+		"Customer,Customer ID (shop),Balance\nAnn Lee,1001,5\n":                  "could both be customer_id",
+		"Customer,Customer No.,Balance\nAnn Lee,1001,5\n":                        "could both be customer_id",
+		"Customer ID,Customer name,Customer notes,Balance\n1001,Ann Lee,new,5\n": "",
+		"sku,SKU (new),price,stock\na,b,1,1\n":                                   "could both be sku",
+		"sku,Parent SKU,Supplier SKU,price,stock\na,b,c,1,1\n":                   "",
+		"Customer,Balance,Currency\nann,25.00,EUR\nken,5000,jpy\n":               `row 3 has "JPY" in the column "Currency"`,
+		"Customer,Balance,Currency code\nann,$25.00,EUR\n":                       `row 2 has "EUR"`,
+		"Customer,Balance,Currency\nann,25.00 €,EUR\nken,1,eur\nbo,1,\n":         "",
+		"sku,price,stock,Cost currency\na,1,1,EUR\nb,1,1,USD\n":                  "",
+	} {
+		options := Options{Kind: Accounts, NumberFormat: NumberFormat{Decimals: new(2)}}
+		if strings.HasPrefix(input, "sku") {
+			options.Kind = SKUs
+		}
+		if _, err := Read(strings.NewReader(input), options); (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("%q gave the error %v, expected %q", input, err, expectedError)
+		}
+	}
+}

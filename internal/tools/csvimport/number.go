@@ -48,7 +48,7 @@ var (
 type numberParser struct {
 	NumberFormat
 	currencySymbol string
-	// headingCurrencies are those that the headings of money name.
+	// headingCurrencies are those that the headings of money, or a column of currencies, name.
 	headingCurrencies []string
 }
 
@@ -69,7 +69,7 @@ func (p *numberParser) addHeading(heading string) error {
 func (p *numberParser) checkHeadingCurrencies(symbol string) error {
 	for _, other := range p.headingCurrencies {
 		if areOtherCurrencies(symbol, other) {
-			return fmt.Errorf("is not in the currency of the headings, %s", other)
+			return fmt.Errorf("is not in the currency of the file, %s", other)
 		}
 	}
 	return nil

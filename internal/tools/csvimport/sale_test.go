@@ -137,11 +137,11 @@ func TestAmbiguousDiscountsAreRefused(t *testing.T) {
 		{input: "sku,price,stock,Sale price,Date sale price starts\na,9,1,5,2027-02-01 0:00:00\n", expectedError: "row 2 schedules a sale"},
 		{input: "sku,price,stock,sale_price,date_on_sale_to\na,9,1,5,2027-02-01T00:00:00\n", expectedError: "row 2 schedules a sale"},
 		{input: "sku,price,stock,Sale price,Date sale price starts\na,9,1,5,\n"},
-		{input: "sku,stock,Price €,Sale price ($)" + times + "a,1,9,5" + timeCells, expectedError: "not in the currency of the headings, €"},
-		{input: "sku,stock,Price €\na,1,$9\n", expectedError: "not in the currency of the headings, €"},
+		{input: "sku,stock,Price €,Sale price ($)" + times + "a,1,9,5" + timeCells, expectedError: "not in the currency of the file, €"},
+		{input: "sku,stock,Price €\na,1,$9\n", expectedError: "not in the currency of the file, €"},
 		{input: "sku,stock,Price €\na,1,9 EUR\n"},
 		{
-			input: "sku,stock,USD,CAD" + times + "a,1,9,5" + timeCells, expectedError: "not in the currency of the headings, USD",
+			input: "sku,stock,USD,CAD" + times + "a,1,9,5" + timeCells, expectedError: "not in the currency of the file, USD",
 			headings: map[string]string{"price": "USD", "sale_price": "CAD"},
 		},
 	} {

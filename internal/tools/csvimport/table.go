@@ -36,8 +36,10 @@ type table struct {
 	typeIndex int
 	// rivalIndexes has, for each field, the other columns whose headings could mean it.
 	rivalIndexes [nameField + 1][]int
-	discounts    shopDiscounts
-	record       []string
+	// currencyIndexes are the columns that name the currency of a row.
+	currencyIndexes []int
+	discounts       shopDiscounts
+	record          []string
 	// rowNumber is that of record in a spreadsheet, which does not count the line breaks within cells.
 	rowNumber, cellLineBreakCount int
 	errors                        errorList
