@@ -1,7 +1,10 @@
 package statuspage
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/config"
@@ -199,6 +202,8 @@ func (o *Overview) listNodeProblems(status *control.Status) (problems []string) 
 	leaderlessGroups := nameSet{}
 	for _, replica := range status.Groups {
 		switch {
+		case !slices.ContainsFunc(o.Groups, func(group GroupOverview) bool { return group.Group == replica.Group }):
+			// A resize's new group starts empty and a retired one ends without a leader, so their waits are no fault.
 		case replica.State == "recovering":
 			problem := "the replica of " + o.describeGroups(nameSet{replica.Group: true}) + " is recovering"
 			if replica.WaitingFor != "" {
@@ -230,7 +235,7 @@ func (o *Overview) describeProblems(problems []control.Problem) (texts []string)
 	}
 	for problem, groups := range groupsByProblem {
 		text := string(problem.Kind)
-		if names := o.describeGroups(groups); names != "" {
+		if names := cmp.Or(o.describeGroups(groups), strings.Join(slices.Sorted(maps.Keys(groups)), ", ")); names != "" {
 			text += " in " + names
 		}
 		if problem.IsRepaired {

@@ -60,3 +60,19 @@ func TestOverviewDuringPartitionAndRestart(t *testing.T) {
 		t.Errorf("expected %q, got %q", expected, states)
 	}
 }
+
+func TestGroupsThatDoNotServeDegradeNoNode(t *testing.T) {
+	members := [5]layout.NodeID{0, 1, 2, 3, 4}
+	clusterConfig := &config.Config{Layout: layout.New([]layout.Group{{Name: "g", Members: members}, {ID: 1, Name: "new", State: layout.ImportingGroup, Members: members}}, 0)}
+	var nodes []nodeState
+	for i := range 5 {
+		report := newReport(1000, 0, control.GroupStatus{State: "follower", Leader: "n0"})
+		report.Status.Groups = append(report.Status.Groups,
+			control.GroupStatus{Group: "new", State: "recovering", WaitingFor: "run recover-quorum"}, control.GroupStatus{Group: "retired", State: "follower"})
+		clusterConfig.Nodes, nodes = append(clusterConfig.Nodes, config.Node{Name: fmt.Sprint("n", i)}), append(nodes, newNodeState(report))
+	}
+	nodes[4].getLatest().Status.Problems = []control.Problem{{Kind: "damaged_store", Group: "retired", Detail: "detail"}}
+	if warnings, expected := summarize(clusterConfig, 0, nodes).Verdict.Warnings, "At node n4: damaged_store in retired: detail"; len(warnings) != 1 || warnings[0] != expected {
+		t.Errorf("the warnings are %q, expected only %q", warnings, expected)
+	}
+}
