@@ -4,7 +4,8 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,37 +15,42 @@ import (
 const (
 	keyFilterWordCount = 1 << 22
 	bitsPerKey         = 6
-	// maxFilteredKeyCount is the number of orders after which the filter is cleared, so that few of them need a point read.
+	// maxFilteredKeyCount is the number of orders after which another filter is added, so that few of them need a point read.
 	maxFilteredKeyCount = 1 << 24
 )
 
-// keyChecker finds the orders whose idempotency key an earlier order has. A Bloom filter selects the candidates,
+// keyChecker finds the orders whose idempotency key an earlier order has. Bloom filters select the candidates,
 // and the key's outcome, which is its first, decides.
 type keyChecker struct {
 	*auditor
-	filter   []atomic.Uint64
-	keyCount atomic.Int64
+	mutex    sync.Mutex
+	filters  [][]uint64
+	keyCount int64
 	readers  errgroup.Group
 }
 
 func (a *auditor) newKeyChecker() *keyChecker {
-	k := &keyChecker{auditor: a, filter: make([]atomic.Uint64, keyFilterWordCount)}
+	k := &keyChecker{auditor: a}
 	k.readers.SetLimit(readConcurrency)
 	return k
 }
 
-// addKey reports whether the filter may already have had the key of order.
+// addKey reports whether a filter may already have had the key of order.
 func (k *keyChecker) addKey(order *client.Order) (mayBeRepeated bool) {
-	if k.keyCount.Add(1)%maxFilteredKeyCount == 0 {
-		for i := range k.filter {
-			k.filter[i].Store(0)
-		}
-	}
 	hash, mask := maphash.Comparable(k.seed, [2]string{order.CustomerID, order.IdempotencyKey}), uint64(0)
 	for range bitsPerKey {
 		hash, mask = hash/64, mask|1<<(hash%64)
 	}
-	return k.filter[hash%keyFilterWordCount].Or(mask)&mask == mask
+	index := hash % keyFilterWordCount
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.keyCount%maxFilteredKeyCount == 0 {
+		k.filters = append(k.filters, make([]uint64, keyFilterWordCount))
+	}
+	k.keyCount++
+	mayBeRepeated = slices.ContainsFunc(k.filters, func(filter []uint64) bool { return filter[index]&mask == mask })
+	k.filters[len(k.filters)-1][index] |= mask
+	return mayBeRepeated
 }
 
 // checkKey is complete once k.readers have finished.
