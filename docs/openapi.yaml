@@ -689,6 +689,7 @@ components:
       required: [epoch, cluster_version, machines, groups, settings]
       properties:
         epoch: {type: integer, description: "0 until the node has a committed topology"}
+        changed_at: {type: string, format: date-time, description: "When the epoch started, from cluster version 2 on"}
         cluster_version: {type: integer}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         groups:

@@ -3,11 +3,11 @@ package core
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/core/replication"
-	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/version"
@@ -18,23 +18,24 @@ type TopologyOptions struct {
 	// Configured is the topology of the cluster file. Stored is the last one that Adopt received, or nil.
 	Configured, Stored *layout.Topology
 	// See metadata.AgentOptions.
-	BindingNumber   uint16
-	Versions        version.Range
-	ListGenerations func() layout.Generations
-	Adopt           func(*layout.Topology)
-	Restart         func()
+	BindingNumber    uint16
+	Versions         version.Range
+	ListGenerations  func() layout.Generations
+	Adopt            func(*layout.Topology)
+	Restart, Discard func()
+	Submit           func(*gateway.Submission)
 	// HasDiskProblem, unless it is nil, reports whether a store waits for its repair, or a spare cannot write. It must not block.
 	HasDiskProblem func() bool
 }
 
 func (e *Engine) addAgent(o *Options) {
-	t := o.Topology
+	t, monitor := o.Topology, healthMonitor{}
 	agent := metadata.NewAgent(metadata.AgentOptions{
 		Layout: o.Layout, Outbox: o.newOutbox(message.TopologyPort), Random: o.newRandom(), Logger: o.Logger,
 		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt, Restart: t.Restart,
-		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations,
+		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations, Discard: t.Discard, Submit: t.Submit, GetReplicaHistory: e.getReplicaHistory,
 		GetHealth: func() metadata.Health {
-			health := summarizeHealth(e.Replicas)
+			health := monitor.summarizeHealth(e.Replicas)
 			health.HasProblem = health.HasProblem || t.HasDiskProblem != nil && t.HasDiskProblem()
 			return health
 		},
@@ -42,18 +43,16 @@ func (e *Engine) addAgent(o *Options) {
 	e.Bindings = append(e.Bindings, Binding{message.TopologyPort, agent})
 }
 
-func summarizeHealth(replicas []*replication.Replica) metadata.Health {
-	health := metadata.Health{IsVerified: true, HasLeaders: true}
-	for _, replica := range replicas {
-		if replica.IsStandby() {
-			continue
-		}
-		status := replica.GetStatus(time.Time{})
-		health.IsVerified = health.IsVerified && status.State != "" && status.State != "recovering"
-		health.HasLeaders = health.HasLeaders && status.Leader != ""
-		health.HasProblem = health.HasProblem || !replica.IsHistoryConfirmed() || slices.ContainsFunc(status.Problems, func(problem control.Problem) bool {
-			return problem.Kind == control.RolledBackProblem
-		})
+// getReplicaHistory implements metadata.AgentOptions.GetReplicaHistory.
+func (e *Engine) getReplicaHistory(id layout.GroupID) (history metadata.ReplicaHistory, isKnown bool) {
+	replica := e.Replicas[slices.IndexFunc(e.Replicas, func(r *replication.Replica) bool { return r.Group.ID == id })]
+	history.Committed, isKnown = replica.GetCommittedPoint()
+	history.MayHaveServed = true
+	isApplied := replica.GetAppliedIndex() >= history.Committed.Index
+	// A later entry can abort a freeze or activate a target, but nothing follows a retirement.
+	summary := replica.GetMachine().(interface{ GetResharder() *reshard.Resharder }).GetResharder().GetSummary()
+	if summary != nil && (isApplied || summary.Phase == reshard.Retired) {
+		history.CutoverID, history.MayHaveServed = summary.CutoverID, summary.HasAllRows
 	}
-	return health
+	return history, isKnown
 }

@@ -42,7 +42,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader, DeletedGroups: n.layout.ListDeletedGroups()}
-	options.Stores = map[layout.GroupID]state.Store{}
+	options.Stores, options.FirstCreatableGroup = map[layout.GroupID]state.Store{}, n.readFirstCreatableGroup()
 	for _, group := range n.layout.ListReplicas(n.self.ID) {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]
 		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.StoreProgressed{}}) })

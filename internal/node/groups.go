@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,17 +14,35 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 // errRestart ends a process whose successor runs other groups: those of a member that this spare replaces, or of a resize.
 var errRestart = errors.New("the topology has other groups for this node")
 
-// requestRestart implements core.TopologyOptions.Restart.
-func (n *node) requestRestart() {
-	select {
-	case n.topology.mayRestart <- struct{}{}:
-	default:
+// firstGroupFileName is a checksummed file in the data directory, with replication.HostOptions.FirstCreatableGroup in decimal.
+// It precedes the disk's first topology. Earlier releases wrote none.
+const firstGroupFileName = "first-creatable-group"
+
+func (n *node) saveFirstCreatableGroup(id layout.GroupID) error {
+	return n.directory.ReplaceFile(firstGroupFileName, nodefile.AppendChecksum(fmt.Append(nil, id)))
+}
+
+// readFirstCreatableGroup allows none of the present groups if the file is unreadable.
+func (n *node) readFirstCreatableGroup() (id layout.GroupID) {
+	content, err := nodefile.Read(filepath.Join(n.DataDirectory, firstGroupFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0
 	}
+	if _, scanErr := fmt.Sscan(string(content), &id); err != nil || scanErr != nil {
+		return layout.GroupID(len(n.layout.Groups))
+	}
+	return id
+}
+
+// hasRemainingGroup reports whether next has not deleted one of groups. A process without a stored topology runs those of the cluster file.
+func hasRemainingGroup(groups []*layout.Group, next *layout.Layout) bool {
+	return slices.ContainsFunc(groups, func(g *layout.Group) bool { return next.Groups[g.ID].State != layout.DeletedGroup })
 }
 
 // hasOtherGroups reports whether a process that starts from stored would run other groups than this one.
@@ -34,7 +51,8 @@ func (n *node) hasOtherGroups(stored *layout.Topology) bool {
 		func(a, b *layout.Group) bool { return a.ID == b.ID })
 }
 
-// removeDeletedStores frees the space of the groups that the metadata group has deleted. It runs beside the node's service.
+// removeDeletedStores frees the space of the groups that the stored topology has as deleted, which the Agent
+// has proven for each that the node ran. It runs beside the node's service.
 func (n *node) removeDeletedStores() {
 	if n.directory == nil {
 		return
@@ -45,9 +63,7 @@ func (n *node) removeDeletedStores() {
 	}
 	// A freed node can later replace a member, whose settings differ.
 	if n.config.IsSpare(n.self) && n.config.GetTopology().Epoch > 0 {
-		if removeErr := os.Remove(filepath.Join(n.DataDirectory, settingsFileName)); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
+		err = errors.Join(err, n.removeDataFile(settingsFileName))
 	}
 	if err != nil {
 		n.Logger.Warn("cannot remove the files of a deleted group", "error", err)

@@ -32,3 +32,14 @@ func TestSpareReportsItsDiskSpace(t *testing.T) {
 		t.Error("a spare reports no disk space, so resize cannot check it")
 	}
 }
+
+// A node with an empty disk runs its groups of the cluster file until it has the topology.
+func TestOnlyUndeletedGroupsForbidBindingToAnotherMember(t *testing.T) {
+	running := []*layout.Group{{ID: 0}, {ID: 1}}
+	for state, expected := range map[layout.GroupState]bool{layout.ActiveGroup: true, layout.RetiredGroup: true, layout.DeletedGroup: false} {
+		next := &layout.Layout{Groups: []layout.Group{{State: layout.DeletedGroup}, {ID: 1, State: state}}}
+		if actual := hasRemainingGroup(running, next); actual != expected {
+			t.Errorf("with a %v group the result is %t, expected %t", state, actual, expected)
+		}
+	}
+}

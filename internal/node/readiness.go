@@ -54,17 +54,25 @@ func (n *node) probeGroups(cache *probeCache, buildCalls func(*layout.Layout) []
 	for _, call := range calls {
 		cache.responseCounts = append(cache.responseCounts, sender.CountLeaderResponses(call.Group))
 	}
-	done := make(chan struct{})
-	n.Submit(0, &gateway.Submission{Calls: calls, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
-	<-done
-	cache.checkedAt, cache.readiness = time.Now(), nil
+	cache.readiness = executeProbes(current, calls, func(submission *gateway.Submission) { n.Submit(0, submission) })
+	cache.checkedAt = time.Now()
 	for i, call := range calls {
-		probe := decodeProbe(current, call.Group, call.Response)
+		probe := &cache.readiness[i]
 		probe.Leader = n.getConfig().Nodes[sender.GetLeader(call.Group)].Name
 		probe.IsLeaderSilent = !probe.IsAnswered && i < len(previousCounts) && sender.CountLeaderResponses(call.Group) == previousCounts[i]
-		cache.readiness = append(cache.readiness, probe)
 	}
 	return cache.readiness
+}
+
+// executeProbes submits a copy of calls. The gateway can have a later layout than l, and then moves them to groups that l lacks.
+func executeProbes(l *layout.Layout, calls []gateway.Call, submit func(*gateway.Submission)) (readiness control.Readiness) {
+	submitted, done := slices.Clone(calls), make(chan struct{})
+	submit(&gateway.Submission{Calls: submitted, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
+	<-done
+	for i, call := range calls {
+		readiness = append(readiness, decodeProbe(l, call.Group, submitted[i].Response))
+	}
+	return readiness
 }
 
 // buildProbeCalls pings every order group, since a sample can miss most of the failed groups, or have only those.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -66,5 +67,18 @@ func TestNodeIsReadyWhileMostCheckoutsCanCommit(t *testing.T) {
 		if err := (control.Readiness{decodeProbe(l, 0, response)}).Check(); (err == nil) != test.isReady {
 			t.Errorf("%+v gave the error %v", test, err)
 		}
+	}
+}
+
+func TestProbeSurvivesGatewayWithLaterLayout(t *testing.T) {
+	l := buildProbedLayout(2, 1, 1)
+	readiness := executeProbes(l, buildProbeCalls(l), func(submission *gateway.Submission) {
+		for i := range submission.Calls {
+			submission.Calls[i].Group += layout.GroupID(len(l.Groups))
+		}
+		submission.OnDone()
+	})
+	if err := readiness.Check(); err != nil || len(readiness) != 2 {
+		t.Errorf("the probes are %+v with the error %v, expected two that were answered", readiness, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -42,12 +44,16 @@ type liveTopology struct {
 	// applied is nil until the node has a committed topology.
 	applied *layout.Topology
 	view    atomic.Pointer[config.Config]
+	// isStored means that the data directory has a topology. Only followTopology changes it.
+	isStored bool
 	// adopted is the Agent's latest topology, and hasAdopted signals a new one.
 	adopted    atomic.Pointer[layout.Topology]
 	hasAdopted chan struct{}
 	// mayRestart signals this node's turn to start with other groups.
 	mayRestart chan struct{}
-	gate       version.Gate
+	// mustDiscard signals that the topology is from a history that the cluster has given up.
+	mustDiscard chan struct{}
+	gate        version.Gate
 }
 
 // getConfig returns the live view. n.config is that of the start.
@@ -89,7 +95,8 @@ func (n *node) loadConfig() error {
 	if n.self.Generation > configured.Generation {
 		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", configured.Generation, n.Name, n.self.Generation, path)
 	}
-	n.topology.applied, n.topology.hasAdopted, n.topology.mayRestart = stored, make(chan struct{}, 1), make(chan struct{}, 1)
+	n.topology.applied, n.topology.isStored = stored, stored != nil
+	n.topology.hasAdopted, n.topology.mayRestart, n.topology.mustDiscard = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	return nil
 }
 
@@ -126,12 +133,11 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 		ListGenerations: func() layout.Generations { return n.router.transport.ListGenerations() },
 		Adopt: func(topology *layout.Topology) {
 			n.topology.adopted.Store(topology)
-			select {
-			case n.topology.hasAdopted <- struct{}{}:
-			default:
-			}
+			sendSignal(n.topology.hasAdopted)
 		},
-		Restart: n.requestRestart,
+		Restart: func() { sendSignal(n.topology.mayRestart) },
+		Discard: func() { sendSignal(n.topology.mustDiscard) },
+		Submit:  func(submission *gateway.Submission) { n.Submit(0, submission) },
 		HasDiskProblem: func() bool {
 			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
 				return len(n.stores) == 0 && !p.IsRepaired && (p.Kind == unappliedTopologyProblem || p.Kind == unsavedGenerationProblem) ||
@@ -139,6 +145,25 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 			})
 		},
 	}
+}
+
+// sendSignal does not block. signals has the capacity 1.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
+// removeDataFile accepts a missing file. A gateway has none of a member's files, and may share its directory.
+func (n *node) removeDataFile(name string) error {
+	if n.self.Role == config.RoleGateway {
+		return nil
+	}
+	if err := os.Remove(filepath.Join(n.DataDirectory, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // followTopology applies each adopted topology until ctx ends. It calls stop if this process cannot continue under one.
@@ -154,6 +179,13 @@ func (n *node) followTopology(ctx context.Context, server *api.Server, stop cont
 				stop(errRestart)
 			}
 			continue
+		case <-n.topology.mustDiscard:
+			if err := n.removeDataFile(nodefile.TopologyName); err != nil {
+				n.Logger.Error("cannot discard the topology", "error", err)
+				continue
+			}
+			stop(errRestart)
+			return
 		case <-n.topology.hasAdopted:
 		case <-retry:
 		}
@@ -177,7 +209,7 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 	}
 	self, _ := view.FindNode(n.Name)
 	isRebound := self.ID != n.self.ID && !self.IsRetired
-	if isRebound && len(n.stores) > 0 { // Two histories of the metadata group have bound this machine, and its disk is the other member's.
+	if isRebound && hasRemainingGroup(n.layout.ListHostedGroups(n.self.ID), view.Layout) { // Two histories of the metadata group have bound this machine.
 		stop(fmt.Errorf("%w: epoch %d binds it to another member than the one that it runs", ErrRetired, topology.Epoch))
 		return nil
 	}
@@ -186,6 +218,11 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 		return n.updatePeers(view)
 	}); err != nil {
 		return err
+	}
+	if isRebound { // Its settings are those of the groups that it has had.
+		if err := n.removeDataFile(settingsFileName); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(n.saveTopology(topology), n.raiseGenerations()); err != nil {
 		return err
@@ -231,7 +268,14 @@ func (n *node) saveTopology(topology *layout.Topology) error {
 	if n.self.Role == config.RoleGateway {
 		return nil
 	}
-	return n.directory.ReplaceFile(nodefile.TopologyName, nodefile.AppendChecksum(topology.Encode()))
+	if !n.topology.isStored {
+		if err := n.saveFirstCreatableGroup(topology.CountCreatedGroups()); err != nil {
+			return err
+		}
+	}
+	err := n.directory.ReplaceFile(nodefile.TopologyName, nodefile.AppendChecksum(topology.Encode()))
+	n.topology.isStored = n.topology.isStored || err == nil
+	return err
 }
 
 // ChangeTopology implements api.TopologyChanger.

@@ -22,9 +22,15 @@ type catchUpCheck struct{ initialIndex, targetIndex uint64 }
 
 // observeStatus returns nil once the replica has caught up.
 func (c *catchUpCheck) observeStatus(status control.GroupStatus) error {
+	if status.IsStandby { // No checkout needs an importing or retired group, which also has no periodic entries.
+		return nil
+	}
 	if status.State != "leader" && (status.State != "follower" || status.Leader == "") {
 		*c = catchUpCheck{}
 		return fmt.Errorf("the replica of %s is in state %s, and follows no leader or does not vote", status.Group, status.State)
+	}
+	if status.VoteObstacle != "" {
+		return fmt.Errorf("the replica of %s does not vote: %s", status.Group, status.VoteObstacle)
 	}
 	announcedIndex := status.LeaderCommitIndex
 	if status.State == "leader" {
@@ -57,12 +63,7 @@ func (n *node) CheckVoting() error {
 	checks, errs := make([]catchUpCheck, len(n.engine.Replicas)), make([]error, len(n.engine.Replicas))
 	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(catchUpPollInterval) {
 		for i, replica := range n.engine.Replicas {
-			status := replica.GetStatus(time.Now())
-			errs[i] = checks[i].observeStatus(status)
-			// A leader without acknowledgements may keep sending appends, or pause them. Either way this is the cause.
-			if isFollowing := status.State == "follower" && status.Leader != ""; (errs[i] == nil || isFollowing) && !replica.IsHeardByLeader() {
-				errs[i] = fmt.Errorf("the leader of %s receives nothing from this node", replica.Group.Name)
-			}
+			errs[i] = checks[i].observeStatus(replica.GetStatus(time.Now()))
 		}
 		if err := errors.Join(errs...); err == nil || time.Now().After(deadline) {
 			return err

@@ -21,6 +21,8 @@ func TestCatchUpCheck(t *testing.T) {
 		"follower without a leader":      {[]control.GroupStatus{newFollower(10, 10), {State: "follower", LeaderCommitIndex: 11, AppliedIndex: 11}}, false},
 		"recovering replica":             {[]control.GroupStatus{newFollower(10, 10), {State: "recovering", Leader: "order-1", LeaderCommitIndex: 11, AppliedIndex: 11}}, false},
 		"leader":                         {[]control.GroupStatus{{State: "leader", CommitIndex: 10, AppliedIndex: 10}, {State: "leader", CommitIndex: 11, AppliedIndex: 11}}, true},
+		"retired replica":                {[]control.GroupStatus{{State: "follower", Leader: "order-1", IsStandby: true}}, true},
+		"follower with a full disk":      {[]control.GroupStatus{newFollower(10, 10), {State: "follower", Leader: "order-1", LeaderCommitIndex: 11, AppliedIndex: 11, VoteObstacle: "full"}}, false},
 		"leader without a quorum":        {[]control.GroupStatus{{State: "leader", CommitIndex: 10, AppliedIndex: 10}, {State: "leader", CommitIndex: 10, AppliedIndex: 10}}, false},
 	} {
 		var check catchUpCheck

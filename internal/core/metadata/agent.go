@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/version"
@@ -40,10 +41,15 @@ type AgentOptions struct {
 	BindingNumber uint16
 	Versions      version.Range
 	GetHealth     func() Health
-	// Adopt receives each new topology, which includes all earlier ones. It must not block.
+	// Adopt receives each new topology to store, which includes all earlier ones. It must not block.
 	Adopt func(*layout.Topology)
 	// Restart asks for another process, once the last topology is stored. It is repeated every tick, and must not block.
 	Restart func()
+	// Discard asks for another process, which starts without the stored topology. It must not block.
+	Discard func()
+	// GetReplicaHistory takes a running group. Submit starts calls at one of the node's gateways.
+	GetReplicaHistory func(layout.GroupID) (history ReplicaHistory, isKnown bool)
+	Submit            func(*gateway.Submission)
 }
 
 // Agent is the actor at message.TopologyPort.
@@ -70,6 +76,18 @@ type Agent struct {
 	leader          layout.NodeID
 	hasLeaderReply  bool
 	unansweredCount int
+	// See corroboration.go. contradictionTick is 0, or when the leader first lacked some of the current groups.
+	isCorroborated    bool
+	contradictionTick uint64
+	// hasRefusedCopy makes a member ask the metadata group itself. Its submitter may have restarted with the only copy in the set.
+	hasRefusedCopy bool
+	// See retention.go.
+	hasRetiredFeedRead bool
+	nextRenewalTick    uint64
+	// See deletion.go. deletionCheck is nil unless one is in progress.
+	deletableGroups []layout.GroupID
+	deletionCheck   *deletionCheck
+	retainedTicks   uint64
 }
 
 type setMember struct {
@@ -79,6 +97,8 @@ type setMember struct {
 	heardTick     uint64
 	// report is nil before the first heartbeat of that binding.
 	report *Report
+	// turnTicks is for how long this node's restart has waited only for that member's.
+	turnTicks uint64
 }
 
 // Events between an Agent and the node's replica of the metadata group.
@@ -125,19 +145,24 @@ func (a *Agent) Receive(_ time.Time, m message.Message) {
 		a.mergeTopology(event.topology)
 	case message.CutoverFinished:
 		a.publishCutover(event.Layout)
+	case message.RetiredFeedRead:
+		a.hasRetiredFeedRead = true
 	case leadershipChanged:
-		a.isLeader = event.isLeader
+		if a.isLeader = event.isLeader; a.isLeader {
+			a.markCorroborated()
+		}
 	}
 	switch messageType, reader := m.Open(); messageType {
 	case message.NodeReports:
 		a.receiveReports(m.From.Node, &reader)
 	case message.TopologyCopy:
-		if topology, err := layout.DecodeTopology(reader.PeekRest()); err != nil {
-			a.Logger.Warn("ignored an invalid topology", "from", m.From.Node, "error", err)
-		} else {
-			a.mergeTopology(topology)
-		}
+		a.receiveCopy(m.From.Node, reader.PeekRest())
 	}
+}
+
+func (a *Agent) sendCopy(to layout.NodeID) {
+	a.copiedBytes += len(a.copyPayload)
+	a.send(to, a.copyPayload)
 }
 
 func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
@@ -146,13 +171,13 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 		return
 	}
 	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch && (m.kind != submission || a.copiedBytes < maxCopyBytesPerTick) {
-		a.copiedBytes += len(a.copyPayload)
-		a.send(from, a.copyPayload)
+		a.sendCopy(from)
 	}
 	switch m.kind {
 	case heartbeat:
 		if index := a.findMember(from); index >= 0 && len(m.reports) == 1 && m.reports[0].BindingNumber >= a.members[index].bindingNumber {
 			a.members[index].report, a.members[index].heardTick = &m.reports[0], a.tickCount
+			a.compareWithSet()
 		}
 	case submission:
 		reply := reportMessage{kind: followerReply, stamp: a.stamp}
@@ -163,15 +188,25 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 		a.send(from, reply.encode())
 	case leaderReply:
 		a.leader, a.hasLeaderReply, a.unansweredCount = from, true, 0
+		if m.stamp == a.stamp {
+			a.contradictionTick = 0
+		}
 	case followerReply:
 		a.unansweredCount = 0
 	}
 }
 
-func (a *Agent) mergeTopology(other *layout.Topology) {
-	if a.stamp.Epoch > 0 { // A cluster file has no say beside a committed topology.
-		other = a.Topology.Merge(other)
+func (a *Agent) computeMerge(other *layout.Topology) *layout.Topology {
+	if a.stamp.Epoch == 0 { // A cluster file has no say beside a committed topology.
+		return other
 	}
+	return a.Topology.Merge(other)
+}
+
+// mergeTopology takes a topology from this node's own logs or files.
+func (a *Agent) mergeTopology(other *layout.Topology) { a.adoptTopology(a.computeMerge(other)) }
+
+func (a *Agent) adoptTopology(other *layout.Topology) {
 	stamp := other.ComputeStamp()
 	if stamp == a.stamp || stamp.Epoch == 0 {
 		return
@@ -180,18 +215,18 @@ func (a *Agent) mergeTopology(other *layout.Topology) {
 		a.Logger.Error("ignored a topology that contradicts this node's", "epoch", stamp.Epoch, "error", err)
 		return
 	}
+	if !other.HasSameGroups(a.Topology) {
+		a.contradictionTick = 0
+	}
 	a.setTopology(other)
+	a.compareWithSet()
 	a.setLayout(other.GetLayout(a.Layout))
-	a.Adopt(a.Topology)
+	a.deliverTopology()
 	a.postToReplica(topologyAdopted{a.Topology})
 }
 
-func encodeCopy(topology *layout.Topology) []byte {
-	return append([]byte{byte(message.TopologyCopy)}, topology.Encode()...)
-}
-
 func (a *Agent) setTopology(topology *layout.Topology) {
-	a.Topology, a.stamp, a.copyPayload = topology, topology.ComputeStamp(), encodeCopy(topology)
+	a.Topology, a.stamp, a.copyPayload = topology, topology.ComputeStamp(), encodeCopy(topology, a.isCorroborated)
 	generations := a.Topology.ListGenerations()
 	for i, m := range a.members {
 		if number := generations.Get(m.node).GetBindingNumber(); number != m.bindingNumber {
@@ -215,11 +250,13 @@ func (a *Agent) Flush(now time.Time) time.Time {
 		}
 	}
 	a.postSettings()
+	a.checkDeletions()
+	a.renewRetention(now)
 	own := a.createReport()
 	// At the first tick no member has heard another, so all five would connect to the metadata group.
 	reports, isSubmitter := []Report{own}, a.tickCount > 1
 	if len(a.members) == 0 {
-		isSubmitter = a.tickCount%unassignedReportTicks == 1
+		isSubmitter = a.tickCount%unassignedReportTicks == 1 || a.stamp.Epoch == 0
 	}
 	payload := reportMessage{heartbeat, a.stamp, reports}.encode()
 	for _, m := range a.members {
@@ -232,10 +269,12 @@ func (a *Agent) Flush(now time.Time) time.Time {
 			isSubmitter = isSubmitter && (m.node > own.Node || m.report.SilentTicks[a.findMember(own.Node)] > recentTicks)
 		}
 	}
-	if isSubmitter {
+	if isSubmitter || a.hasRefusedCopy {
 		a.submitReports(reports)
 	}
-	if own.NeedsRestart && a.mayRestart(reports[1:]) {
+	a.hasRefusedCopy = false
+	// One restart follows the check of all deleted groups, unless that keeps failing.
+	if own.NeedsRestart && (a.retainedTicks == 0 || a.retainedTicks > turnTimeoutTicks/2) && a.mayRestart(reports[1:]) {
 		a.Restart()
 	}
 	return a.tickAt

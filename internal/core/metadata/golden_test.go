@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/golden"
@@ -14,7 +15,12 @@ func TestFormatsAreFrozen(t *testing.T) {
 		for i := range topology.Groups {
 			topology.Groups[i].Kind, topology.Groups[i].State = layout.Payment, layout.RetiredGroup
 		}
-		return encodeCopy(topology)
+		topology.ChangedAt = time.Time{}
+		return encodeCopy(topology, true)
+	})
+	golden.AddSamples(values, "message.TopologyCopy uncorroborated", func(topology *layout.Topology) []byte {
+		topology.Groups = nil
+		return encodeCopy(topology, false)
 	})
 	golden.Require(t, "metadata", values)
 }

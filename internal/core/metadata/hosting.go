@@ -10,6 +10,9 @@ import (
 // A process divides its threads and memory among the groups that it has at its start. So it restarts when a resize adds or
 // deletes one, and the members of a replica set take turns.
 
+// turnTimeoutTicks ends the turn of a member that does not restart, such as one with a full disk or a replica that it must keep.
+const turnTimeoutTicks = 15
+
 // setLayout tells the node's actors of each change of the groups.
 func (a *Agent) setLayout(next *layout.Layout) {
 	if next == a.Layout {
@@ -54,21 +57,30 @@ func (a *Agent) mayRestart(others []Report) bool {
 		return true
 	}
 	votingCount := 0
-	for _, report := range others {
-		// A member with another topology may be about to need a restart too.
-		if report.Node < a.getSelf() && (report.NeedsRestart || report.Stamp != a.stamp) {
-			return false
-		}
-		if report.IsVerified && report.HasLeaders {
+	for i := range others {
+		if others[i].canVote() {
 			votingCount++
 		}
 	}
-	return votingCount >= quorumSize
+	if votingCount < quorumSize {
+		return false
+	}
+	for _, report := range others {
+		// A member with another topology may be about to need a restart too.
+		if report.Node < a.getSelf() && (report.NeedsRestart || report.Stamp != a.stamp) {
+			m := &a.members[a.findMember(report.Node)]
+			if m.turnTicks++; m.turnTicks <= turnTimeoutTicks {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // publishCutover sends the topology to every node at once, because the step's slots have no owner until they have it.
 // The reports repair a loss.
 func (a *Agent) publishCutover(finished *layout.Layout) {
+	a.markCorroborated()
 	if a.mergeTopology(a.Topology.AdoptCutovers(finished)); a.Layout.StepCount < finished.StepCount {
 		return
 	}

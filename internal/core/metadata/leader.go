@@ -65,7 +65,9 @@ type leader struct {
 	isCurrent bool
 	// stableTick is the last tick at which a zone was down, or at which isCurrent was false.
 	stableTick uint64
-	obstacles  error
+	// proposalTick is that of the last proposed change.
+	proposalTick uint64
+	obstacles    error
 }
 
 func (l *leader) addReports(reports []Report) {
@@ -92,7 +94,7 @@ func (l *leader) flush(now time.Time) time.Time {
 	case len(l.requests) > 0:
 		request := l.requests[0]
 		l.requests = l.requests[1:]
-		l.proposeChange(request.Change, request.OnDone)
+		l.proposeChange(now, request.Change, request.OnDone)
 	case isTick:
 		l.runController(now)
 	}
@@ -131,7 +133,7 @@ func (l *leader) recoverTopology() {
 		l.merged = adopted
 		return
 	}
-	// A cutover always starts at a node. It is no sign that the log lacks other changes.
+	// A cutover, or the renewal of a retention, always starts at a node. It is no sign that the log lacks other changes.
 	if withoutCutovers := next.Clone(); l.topology != nil && len(next.Groups) == len(l.topology.Groups) {
 		if withoutCutovers.Groups = l.topology.Groups; withoutCutovers.ComputeStamp() == l.stamp {
 			l.proposeTopology(next, func(*layout.Topology, error) {})
@@ -146,13 +148,13 @@ func (l *leader) recoverTopology() {
 }
 
 // proposeChange answers only after a commit in this term, because a deposed leader would refuse by an old topology.
-func (l *leader) proposeChange(change Change, onDone func(*layout.Topology, error)) {
+func (l *leader) proposeChange(now time.Time, change Change, onDone func(*layout.Topology, error)) {
 	next := l.topology.Clone()
 	changeErr := change(next, l.reports)
 	if changeErr != nil || next.ComputeStamp() == l.stamp {
 		next = l.topology
 	} else {
-		next.Epoch = l.topology.Epoch + 1
+		next.StartEpoch(l.topology, now)
 	}
 	l.proposeTopology(next, func(committed *layout.Topology, err error) {
 		if err == nil && changeErr != nil {
@@ -165,6 +167,7 @@ func (l *leader) proposeChange(change Change, onDone func(*layout.Topology, erro
 func (l *leader) proposeTopology(next *layout.Topology, onDone func(*layout.Topology, error)) {
 	nextStamp := next.ComputeStamp()
 	if nextStamp != l.stamp {
+		l.proposalTick = l.tickCount
 		l.proposer.Propose(encodeSwap(l.stamp, next))
 	}
 	l.isProposing = true
@@ -186,12 +189,13 @@ func (l *leader) runController(now time.Time) {
 	}
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
-	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now}
-	if advanceResize(next, o); hasHadSpares(next) {
+	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now, l.tickCount - l.proposalTick}
+	// The reports of the nodes that a deletion frees precede it.
+	if advanceResize(next, o); next.HasSameGroups(l.topology) && hasHadSpares(next) {
 		l.obstacles = startReplacement(next, o)
 	}
 	if next.ComputeStamp() != l.stamp {
-		next.Epoch++
+		next.StartEpoch(l.topology, now)
 		l.proposeTopology(next, func(*layout.Topology, error) {})
 	}
 }

@@ -28,6 +28,8 @@ type observation struct {
 	// stableTicks is for how long this leader has seen no zone down.
 	stableTicks uint64
 	now         time.Time
+	// unchangedTicks is for how long this leader has proposed nothing.
+	unchangedTicks uint64
 }
 
 // finishReplacements removes the operations whose member votes again.
@@ -52,7 +54,7 @@ func startReplacement(t *layout.Topology, o observation) (obstacles error) {
 			if dead.report != nil || silentCount < quorumSize {
 				continue
 			}
-			spare, err := c.selectSpare(set, dead)
+			spare, err := c.selectSpare(set, dead, o.stamp)
 			if err == nil {
 				err = errors.Join(c.checkSetHealth(set, dead), c.checkLimits(dead, o))
 			}
@@ -70,11 +72,12 @@ func startReplacement(t *layout.Topology, o observation) (obstacles error) {
 	return obstacles
 }
 
-// selectSpare allows the dead member's own host, on which a spare makes the placement no worse.
-func (c *cluster) selectSpare(set replicaSet, dead *machine) (*machine, error) {
+// selectSpare allows the dead member's own host, on which a spare makes the placement no worse. A freed node is a spare
+// once it has restarted without its groups.
+func (c *cluster) selectSpare(set replicaSet, dead *machine, stamp layout.Stamp) (*machine, error) {
 	for _, m := range c.machines {
 		if m.State != layout.UnassignedMachine || m.Binding.Number > 0 || m.Role != dead.Role || m.Zone != dead.Zone ||
-			m.report == nil || m.report.HasProblem || !m.report.Versions.Contains(c.ClusterVersion) {
+			m.report == nil || m.report.Stamp != stamp || m.report.NeedsRestart || m.report.HasProblem || !m.report.Versions.Contains(c.ClusterVersion) {
 			continue
 		}
 		host := m.GetHost()
@@ -94,7 +97,7 @@ func (c *cluster) checkSetHealth(set replicaSet, dead *machine) error {
 			return fmt.Errorf("%s is still joining the same replica set", m.Name)
 		}
 	}
-	if count := set.countReports(func(r *Report) bool { return r.IsVerified && r.HasLeaders }); count < quorumSize {
+	if count := set.countReports((*Report).canVote); count < quorumSize {
 		return fmt.Errorf("%d members of its replica set are verified and have leaders, expected %d", count, quorumSize)
 	}
 	return nil

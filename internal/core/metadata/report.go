@@ -11,7 +11,7 @@ import (
 
 // Health covers a node's replicas, except those of the metadata group and of the groups that do not serve.
 type Health struct {
-	// IsVerified means that all of them vote, and HasLeaders that all know a leader.
+	// IsVerified means that all of them vote, and HasLeaders that all know a leader and get its commits.
 	IsVerified, HasLeaders bool
 	// HasProblem means that one is rolled back, unconfirmed or damaged, or that a spare cannot write to its disk.
 	HasProblem bool
@@ -30,6 +30,8 @@ type Report struct {
 	// SilentTicks has the ticks since it heard each member of its replica set, in ascending order of their IDs.
 	SilentTicks [layout.ReplicaCount]uint64
 }
+
+func (r *Report) canVote() bool { return r.IsVerified && r.HasLeaders }
 
 // Reports has the nodes that have reported recently.
 type Reports map[layout.NodeID]Report

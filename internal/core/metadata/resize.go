@@ -78,6 +78,8 @@ func (c *cluster) checkMembers(group *layout.Group, earlier []layout.Group) erro
 			return fmt.Errorf("node %s would be in two replica sets", m.Name)
 		case m.State == layout.UnassignedMachine && m.report == nil:
 			return fmt.Errorf("%w from the spare %s", ErrNoReport, m.Name)
+		case m.State == layout.UnassignedMachine && m.report.NeedsRestart:
+			return fmt.Errorf("%w from the spare %s since it has deleted its earlier groups", ErrNoReport, m.Name)
 		case m.State == layout.UnassignedMachine && (m.report.HasProblem || !m.report.Versions.Contains(c.ClusterVersion)):
 			return fmt.Errorf("the spare %s needs a writable disk, and a binary with cluster version %d", m.Name, c.ClusterVersion)
 		}
@@ -96,6 +98,9 @@ func advanceResize(t *layout.Topology, o observation) {
 	for _, m := range c.machines {
 		hasProblem = hasProblem || m.State == layout.MemberMachine && m.report != nil && m.report.HasProblem
 	}
+	for _, set := range c.sets {
+		hasProblem = hasProblem || set[0].isServing && set.countReports((*Report).canVote) < quorumSize
+	}
 	for i := range t.Groups {
 		switch g := &t.Groups[i]; {
 		case g.State == layout.PlannedGroup:
@@ -104,8 +109,8 @@ func advanceResize(t *layout.Topology, o observation) {
 		// The groups of one resize expire together, because each deletion restarts the members.
 		case g.RetiredAt.IsZero():
 			g.RetiredAt = o.now.UTC().Truncate(time.Second)
-		// A target that was rolled back has only its sources' copy of the rows.
-		case o.now.Sub(g.RetiredAt) >= t.Settings.RetiredGroupRetention && !hasProblem:
+		// A target that was rolled back or has lost its disks has only its sources' copy of the rows.
+		case o.isRetentionOver(g, t.Settings.RetiredGroupRetention) && !hasProblem:
 			g.State = layout.DeletedGroup
 		}
 	}

@@ -40,10 +40,10 @@ func (g *raftGroup) isEmpty() bool {
 	return g.log.state.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
 }
 
-// tickTarget creates a group that a resize has added. If the node's layout is out of date and the group has lost all its
-// disks, the new one never serves: it lacks the cutover that has activated the lost one.
+// tickTarget creates a group that a resize has added, but only on a disk that precedes the group. Any other may stand in for
+// one that has it, such as the mount point of a missing volume, and joins it as an empty disk.
 func (g *raftGroup) tickTarget() {
-	if g.Step > 0 && g.log.state.Term == 0 && g.host.Layout.Groups[g.ID].State == layout.ImportingGroup {
+	if g.Step > 0 && g.ID >= g.host.FirstCreatableGroup && g.log.state.Term == 0 && g.host.Layout.Groups[g.ID].State == layout.ImportingGroup {
 		g.createGroup(nil)
 	}
 }

@@ -30,6 +30,8 @@ type HostOptions struct {
 	Sensors          liveness.Sensors
 	// SaveDiskEpochs can be nil.
 	SaveDiskEpochs DiskEpochSaver
+	// FirstCreatableGroup is layout.Topology.CountCreatedGroups of the first topology that the disk has stored.
+	FirstCreatableGroup layout.GroupID
 }
 
 // Host is the actor at message.ReplicationPort.

@@ -48,7 +48,7 @@ func (g *raftGroup) publishStatus() {
 	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.UnresponsiveMembers = state, leader, waitingFor, unresponsiveMembers
 	r.status.IsEmpty, r.status.IsDamaged, r.status.LostMembers = g.isEmpty(), g.isDamaged(), g.listMemberNames(lostMembers)
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
-	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
+	r.status.WaitReason, r.status.VoteObstacle, r.recoveryProblems = string(wait.Reason), g.findVoteObstacle(), problems
 	r.status.LeaderCommitIndex, r.status.RelayedMembers = g.election.leaderCommit, g.listMemberNames(g.findRelayedMembers())
 	r.committedPoint, r.lastPosition = g.getCommittedPoint(), g.log.getLast()
 	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit

@@ -53,6 +53,7 @@ func (r *Resharder) mustDecodeLayout(encoded []byte) *layout.Layout {
 
 // Apply executes the rest of a command.Reshard.
 func (r *Resharder) Apply(now time.Time, encoded []byte) {
+	defer r.publishSummary()
 	reader := codec.NewReader(encoded)
 	switch a := action(reader.ReadUint8()); a {
 	case importPage:

@@ -2,6 +2,7 @@ package reshard
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -70,7 +71,20 @@ type Resharder struct {
 	// deadNodeTimeout is 0 until the first message.SettingsChanged.
 	deadNodeTimeout time.Duration
 	leader          *leader // nil on a follower
+	summary         atomic.Pointer[Summary]
 }
+
+// Summary is the part of the applied state that decides whether a replica may be deleted.
+type Summary struct {
+	Phase      Phase
+	CutoverID  uint64
+	HasAllRows bool
+}
+
+// GetSummary returns nil or the current one, and the latter after a message.LayoutChanged. Any goroutine may call it.
+func (r *Resharder) GetSummary() *Summary { return r.summary.Load() }
+
+func (r *Resharder) publishSummary() { r.summary.Store(&Summary{r.phase, r.cutoverID, r.HasAllRows()}) }
 
 // LimitPages is the event by which a simulation divides a few rows into many pages.
 type LimitPages struct{ ItemCount int }
@@ -193,6 +207,7 @@ func (r *Resharder) Receive(now time.Time, m message.Message) {
 			r.leader.receivePayload(now, m.From, &reader)
 		}
 	case message.LayoutChanged:
+		r.publishSummary()
 		if r.nodeLayout = event.Layout; r.leader != nil {
 			r.leader.selectStep()
 		}

@@ -136,7 +136,7 @@ func (r *Resharder) ReadState(reader *codec.Reader) {
 	if r.Group.Step > 0 {
 		r.lineage = readLineage(reader)
 	}
-	if len(r.encodedLayout) == 0 {
+	if r.publishSummary(); len(r.encodedLayout) == 0 {
 		return
 	}
 	if stored, err := r.layout.DecodeGroups(r.encodedLayout); err == nil {

@@ -71,6 +71,8 @@ type GroupStatus struct {
 	// WaitingFor says what a recovering replica needs, and WaitReason is the stable name of that cause.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	WaitReason string `json:"wait_reason,omitempty"`
+	// VoteObstacle is empty if the replica counts towards its quorum.
+	VoteObstacle string `json:"-"`
 	// LostMembers names the members whose disks recover-quorum has given up, and that have not returned.
 	LostMembers []string `json:"lost_members,omitempty"`
 	// ReturnedMembers names those that have left LostMembers since the process started.

@@ -10,7 +10,8 @@ import (
 //
 // Within one history, that is the one with the higher epoch. After a rollback of the metadata group, each can have changes
 // that the other lacks. The result then keeps those that nodes cannot undo: the cluster version, machines, certificates,
-// bindings, removals and the states of groups. The order and grouping of merges do not matter, so all nodes converge.
+// bindings, removals and the states of groups. The rest is from the one that was changed last.
+// The order and grouping of merges do not matter, so all nodes converge.
 func (t *Topology) Merge(other *Topology) *Topology {
 	if t == nil || other == nil {
 		return cmp.Or(t, other)
@@ -19,7 +20,7 @@ func (t *Topology) Merge(other *Topology) *Topology {
 		t, other = other, t
 	}
 	merged := t.Clone()
-	merged.ClusterVersion = max(t.ClusterVersion, other.ClusterVersion)
+	merged.Epoch, merged.ClusterVersion = max(t.Epoch, other.Epoch), max(t.ClusterVersion, other.ClusterVersion)
 	merged.Groups = mergeGroups(t.Groups, other.Groups)
 	for id, machine := range other.Machines {
 		if id < len(merged.Machines) {
@@ -31,13 +32,19 @@ func (t *Topology) Merge(other *Topology) *Topology {
 	return merged
 }
 
-// compareRevisions orders by epoch, and then arbitrarily by the fields that Merge takes from one side.
+// compareRevisions orders by the time of the last change or else by epoch, and then arbitrarily by the fields that Merge takes from one side.
 func (t *Topology) compareRevisions(other *Topology) int {
-	if t.Epoch != other.Epoch {
+	if order := t.ChangedAt.Compare(other.ChangedAt); order != 0 {
+		return order
+	}
+	if t.Epoch != other.Epoch && t.ChangedAt.IsZero() {
 		return cmp.Compare(t.Epoch, other.Epoch)
 	}
 	return compareEncodings([]any{t.Settings, t.Operations, t.Groups[countCreated(t.Groups):]}, []any{other.Settings, other.Operations, other.Groups[countCreated(other.Groups):]})
 }
+
+// CountCreatedGroups returns the ID of the first group that is only planned, or that no plan has yet.
+func (t *Topology) CountCreatedGroups() GroupID { return GroupID(countCreated(t.Groups)) }
 
 // countCreated returns the number of groups before the planned ones, which are the last.
 func countCreated(groups []PlacedGroup) int {

@@ -15,7 +15,9 @@ import (
 // Its JSON encoding is a disk and wire format, so a new field needs a cluster version.
 type Topology struct {
 	// Epoch is 0 for the content of a cluster file. Each change by the metadata group adds 1.
-	Epoch          uint64          `json:"epoch"`
+	Epoch uint64 `json:"epoch"`
+	// ChangedAt increases with Epoch from version.Second on. Unlike epochs, it does not repeat after a return to older disks.
+	ChangedAt      time.Time       `json:"changed_at,omitzero"`
 	ClusterVersion version.Version `json:"cluster_version"`
 	// Machines is indexed by MachineID, and never shrinks.
 	Machines   []Machine     `json:"machines"`
@@ -27,7 +29,7 @@ type Topology struct {
 // PlacedGroup is a Group that owns slots.
 type PlacedGroup struct {
 	Group
-	// RetiredAt is when the metadata group first saw it as a RetiredGroup.
+	// RetiredAt is when the metadata group first saw it as a RetiredGroup, or when a retired group's feed was last read.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
@@ -97,6 +99,21 @@ func (t *Topology) GetLayout(previous *Layout) *Layout {
 		return previous.ReplaceGroups(groups)
 	}
 	return previous
+}
+
+// HasSameGroups ignores RetiredAt.
+func (t *Topology) HasSameGroups(other *Topology) bool {
+	return slices.EqualFunc(t.Groups, other.Groups, func(a, b PlacedGroup) bool { return a.Group == b.Group })
+}
+
+// StartEpoch makes t, an edited clone of previous, its successor.
+func (t *Topology) StartEpoch(previous *Topology, now time.Time) {
+	if t.Epoch = previous.Epoch + 1; t.ClusterVersion < version.Second {
+		return
+	}
+	if t.ChangedAt = now.UTC().Truncate(time.Millisecond); !t.ChangedAt.After(previous.ChangedAt) {
+		t.ChangedAt = previous.ChangedAt.Add(time.Millisecond)
+	}
 }
 
 // Clone returns a deep copy.

@@ -80,7 +80,7 @@ func drawTopology(random *rand.Rand) *Topology {
 	t.Epoch, t.Machines = 1+random.Uint64N(2), t.Machines[:5+random.IntN(4)]
 	t.Settings.DeadNodeTimeout *= time.Duration(1 + random.IntN(2))
 	if random.IntN(4) == 0 {
-		t.ClusterVersion++
+		t.ClusterVersion, t.ChangedAt = t.ClusterVersion+1, time.Unix(random.Int64N(2), 0).UTC()
 	}
 	for id := ReplicaCount; id < len(t.Machines); id++ {
 		m := &t.Machines[id]

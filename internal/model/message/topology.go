@@ -26,3 +26,6 @@ type SettingsChanged struct{ Settings layout.Settings }
 
 // CutoverFinished is the event, at TopologyPort, that all nodes must learn of the last step that Layout has finished.
 type CutoverFinished struct{ Layout *layout.Layout }
+
+// RetiredFeedRead is the event, at TopologyPort, that a consumer still needs the feed of a retired group.
+type RetiredFeedRead struct{}

@@ -33,7 +33,7 @@ var frozenConstants = map[string]string{
 	"core/reshard":              ` (Phase|action|messageKind)$`,
 	"core/rpc":                  `^gatewayShift `,
 	"network/transport":         ` frameKind$|^(protocolVersion|MaxPayloadSize) `,
-	"node":                      ` streamKind$|^(wideGenerationsFormat|(diskID|generations|settings)FileName) `,
+	"node":                      ` streamKind$|^(wideGenerationsFormat|(diskID|firstGroup|generations|settings)FileName) `,
 	"storage/nodefile":          `^TopologyName `,
 	"storage/store":             `^(formatVersion|(error|rows|end|damage)Frame) `,
 	"storage/wal":               `^(formatVersion|flag\w+) `,

@@ -24,6 +24,8 @@ type DiskImage struct {
 	stores   []*state.MemoryStore // by group; nil is an empty store
 	// Topology is nil until the node has stored one.
 	Topology *layout.Topology
+	// firstCreatableGroup is stored with the first Topology.
+	firstCreatableGroup layout.GroupID
 }
 
 type disk struct {
@@ -59,7 +61,7 @@ func NewDisk(hosted []*layout.Group) disk {
 }
 
 func (i DiskImage) Clone() DiskImage {
-	clone := DiskImage{LogFiles: i.LogFiles.Clone(), Topology: i.Topology}
+	clone := DiskImage{LogFiles: i.LogFiles.Clone(), Topology: i.Topology, firstCreatableGroup: i.firstCreatableGroup}
 	for _, store := range i.stores {
 		if store != nil {
 			store = store.Clone()
@@ -147,7 +149,7 @@ func (n *Node) DamageDisk(logDamage, stateDamage DamageType) {
 		d.IsDamaged[group.ID] = true
 	}
 	if stateDamage == RolledBack {
-		d.Topology = backup.Topology
+		d.Topology, d.firstCreatableGroup = backup.Topology, backup.firstCreatableGroup
 	} else if stateDamage != Intact {
 		d.Topology = nil
 	}
@@ -160,7 +162,7 @@ func (p *process) openDisk(options *core.Options) error {
 		return nil
 	}
 	logOptions := wal.Options{Files: p.Disk.LogFiles, Marks: p.Disk.Marks, SegmentSize: p.SegmentBytes, Random: RandomReader{p.Random}}
-	logOptions.DeletedGroups = options.Layout.ListDeletedGroups()
+	logOptions.DeletedGroups, options.FirstCreatableGroup = options.Layout.ListDeletedGroups(), p.Disk.firstCreatableGroup
 	for _, group := range p.Hosted {
 		p.Stores[group.ID] = openObservedStore(p, group.ID, p.Disk.getStore(group.ID))
 		options.Stores[group.ID], logOptions.Groups = p.Stores[group.ID], append(logOptions.Groups, group.ID)

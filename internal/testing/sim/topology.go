@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -53,7 +54,10 @@ func (s *Simulation) addTopology() (spareCount int) {
 func (p *process) newTopologyOptions() *core.TopologyOptions {
 	return &core.TopologyOptions{
 		Configured: p.configuredTopology, Stored: p.Disk.Topology, BindingNumber: p.bindingNumber, Versions: p.Versions,
-		Restart: p.restartForGroups,
+		Restart: p.restartForGroups, Discard: p.discardTopology,
+		Submit: func(submission *gateway.Submission) {
+			p.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
+		},
 		Adopt: func(topology *layout.Topology) {
 			p.observeTopology(topology)
 			p.Schedule(p.DrawDuration(p.SyncDelay), func() {
@@ -68,11 +72,25 @@ func (p *process) newTopologyOptions() *core.TopologyOptions {
 	}
 }
 
+func (p *process) discardTopology() {
+	p.Schedule(0, func() {
+		if p.isRunning() {
+			p.Counters["discarded topologies"]++
+			p.StopProcess(false)
+			p.Disk.Topology = nil
+			p.StartProcess()
+		}
+	})
+}
+
 func (n *Node) storeTopology(topology *layout.Topology) {
 	if stored := n.Disk.Topology; stored != nil && (topology.Epoch < stored.Epoch || topology.GetLayout(n.Layout).StepCount < stored.GetLayout(n.Layout).StepCount) {
 		return // The save of a later one has passed this one.
 	}
 	n.Tracef("n%d stores epoch %d", n.ID, topology.Epoch)
+	if n.Disk.Topology == nil {
+		n.Disk.firstCreatableGroup = topology.CountCreatedGroups()
+	}
 	n.activateVersion(topology)
 	if binding := topology.Machines[n.ID].Binding; binding.Number > 0 && len(n.Hosted) == 0 {
 		n.StopProcess(false)
@@ -85,7 +103,7 @@ func (n *Node) storeTopology(topology *layout.Topology) {
 		}
 		member.StopProcess(true)
 		member.Disk, member.machineState = NewDisk(member.Hosted), machineState{Versions: n.Versions, hasRunNextBinary: n.hasRunNextBinary, bindingNumber: binding.Number}
-		member.Disk.Topology = topology
+		member.Disk.Topology, member.Disk.firstCreatableGroup = topology, n.Disk.firstCreatableGroup
 		member.StartProcess()
 		n.Counters["replacements"]++
 	}

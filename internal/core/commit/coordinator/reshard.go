@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -189,6 +190,7 @@ func (c *Coordinator) refuseRequest(received *rpc.Request) {
 		c.responder.RespondCode(received.Caller, c.getRefusal())
 		return
 	}
+	c.resharder.Outbox.Post(message.TopologyPort, message.RetiredFeedRead{})
 	c.resolveFeedPosition(request)
 	c.reads.Serve(received.Caller, request.Limit, func(reader state.Reader) schema.Response {
 		response := c.table.NewView(reader).Read(request)

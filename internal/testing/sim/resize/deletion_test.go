@@ -1,0 +1,113 @@
+package resize
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/sim"
+)
+
+func isHosting(n *sim.Node, group layout.GroupID) bool {
+	return slices.ContainsFunc(n.Hosted, func(g *layout.Group) bool { return g.ID == group })
+}
+
+func TestMemberThatMissedTheResizeDeletesItsGroup(t *testing.T) {
+	for _, source := range []layout.GroupID{sim.InventoryGroup, sim.PaymentGroup} {
+		t.Run(fmt.Sprint("group ", source), func(t *testing.T) {
+			sim.RunResizeScript(t, func(s *sim.Scenario) {
+				s.ExecuteCheckouts("before", 2)
+				members := s.ListMembers(source)
+				members[4].StopProcess(true)
+				s.StartMove(source)
+				s.RunUntil("the cutover", func() bool { return !s.IsResizing() })
+				s.CommitSetting("retired_group_retention", "1s")
+				s.RunUntil("the deletion", func() bool {
+					return !slices.ContainsFunc(members[:4], func(n *sim.Node) bool { return isHosting(n, source) })
+				})
+				members[4].StartProcess()
+				s.RunUntil("the deletion on the member that was down", func() bool { return !isHosting(members[4], source) })
+			})
+		})
+	}
+}
+
+func TestRetiredGroupOutlastsSuccessorWithEmptyDisks(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		s.ExecuteCheckouts("before", 2)
+		target := s.StartMove(sim.PaymentGroup)
+		s.FinishResize()
+		members := s.ListMembers(target)
+		restoreDisks := s.StopAndSaveDisks(members, true)
+		s.RestartOnEmptyDisks(members...)
+		s.RunFor(10 * time.Second)
+		s.CommitSetting("retired_group_retention", "1s")
+		s.RunFor(10 * time.Second)
+		sim.RequireEqual("the state of the source", s.Layout.Groups[sim.PaymentGroup].State, layout.RetiredGroup)
+		restoreDisks()
+		s.AwaitDeletion()
+	})
+}
+
+func TestMembersDoNotRestartBesideDeadMemberAndFullDisk(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		desired, members := slices.Clone(s.Layout.Groups), s.ListMembers(sim.PaymentGroup)
+		upper := desired[sim.PaymentGroup]
+		desired[sim.PaymentGroup].EndSlot, upper.FirstSlot = layout.SlotCount/2, layout.SlotCount/2
+		s.StartResize(append(desired, upper), time.Hour)
+		s.FinishResize()
+		slices.SortFunc(members, func(a, b *sim.Node) int { return cmp.Compare(a.ID, b.ID) })
+		members[4].StopProcess(true)
+		members[3].Disk.SetFull(true)
+		s.RunFor(5 * time.Second)
+		s.CommitSetting("retired_group_retention", "1s")
+		s.AwaitDeletion()
+		s.RunFor(10 * time.Second)
+		hasDeleted := func(n *sim.Node) bool { return !isHosting(n, sim.PaymentGroup) }
+		sim.RequireEqual("whether one of the three voters has restarted", slices.ContainsFunc(members[:3], hasDeleted), false)
+		s.HealFaults()
+		s.RunUntil("the restarts", func() bool { return hasDeleted(members[2]) })
+	})
+}
+
+func TestRetentionLastsWhileRetiredFeedIsRead(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		s.ExecuteCheckouts("before", 2)
+		s.StartMove(sim.OrderGroup)
+		s.FinishResize()
+		s.CommitSetting("retired_group_retention", "10s")
+		for range 8 {
+			response := s.SubmitAt(s.Client, sim.OrderGroup, schema.Request{Operation: schema.ListEvents, Limit: 1})()
+			sim.RequireEqual("the code of a page of the retired group's feed", response.Code, schema.OK)
+			s.RunFor(4 * time.Second)
+		}
+		s.AwaitDeletion()
+	})
+}
+
+func TestEmptyDisksDoNotCreateTargetAgain(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		s.ExecuteCheckouts("before", 2)
+		s.Network.Intercept = isReshardMessage
+		target := s.StartMove(sim.PaymentGroup)
+		s.RunUntil("a leader of the target", func() bool { return s.HasLeader(target) })
+		members := s.ListMembers(target)
+		restoreDisks := s.StopAndSaveDisks(members, true)
+		s.RestartOnEmptyDisks(members...)
+		s.RunFor(10 * time.Second)
+		for _, n := range members {
+			sim.RequireEqual("whether the replica is empty", n.GetStatus(target).IsEmpty, true)
+		}
+		restoreDisks()
+		s.FinishResize()
+		s.ExecuteCheckouts("after", 2)
+		s.RequireSold(4)
+	})
+}
+
+func isReshardMessage(m message.Message) bool { return sim.HasType(m, message.Reshard) }
