@@ -107,7 +107,8 @@ func (d *driver) runActor(start time.Time) time.Time {
 	if d.receivedCount < len(d.batch) {
 		prefetchPayload(d.batch[d.receivedCount].Payload)
 	}
-	elapsed, maxDuration := time.Duration(0), maxStepDuration
+	// A message can have arrived after start, and its time must not precede that.
+	start, elapsed, maxDuration := start.Add(time.Since(start)), time.Duration(0), maxStepDuration
 	if d.isFollowing {
 		maxDuration = eventloop.BackgroundSlice
 	}

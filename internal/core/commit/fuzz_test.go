@@ -42,7 +42,7 @@ func encodeReply(header Header, votes ...Vote) []byte {
 }
 
 func FuzzReadHeaderAndVotes(f *testing.F) {
-	encoded := encodeReply(Header{3, 2, 300}, Vote{1, Yes, schema.OK, AppendPurchaseLimit(nil, []byte("a"), -1), false, 0, nil, false, 9}, Vote{2, No, schema.OutOfStock, []byte("a"), true, 7, nil, false, 9})
+	encoded := encodeReply(Header{3, 2, 300}, Vote{1, Yes, schema.OK, AppendPurchaseLimit(nil, []byte("a"), -1), false, 0, nil, false, 9, schema.Interval{}}, Vote{2, No, schema.OutOfStock, []byte("a"), true, 7, nil, false, 9, schema.Interval{StartsAt: 1, EndsAt: 2}})
 	for ; len(encoded) > 0; encoded = encoded[:len(encoded)-1] {
 		f.Add(encoded)
 	}

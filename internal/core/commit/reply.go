@@ -94,12 +94,27 @@ type Vote struct {
 	// CauseVersion is equal in two votes on one request only if the cause of a No, or the purchase limits of a Yes,
 	// held throughout the time between them. It is 0 if that is unknown, and if Detail is empty.
 	CauseVersion uint64
+	// Period has the times around Prepare.CreatedAt that give the same verdict. It is zero if no SKU has a sale, and before version.Second.
+	Period schema.Interval
 }
+
+// The flags of an encoded Vote.
+const (
+	shortageFlag = 1 << iota
+	periodFlag
+)
+
+// HasPeriod reports whether the verdict depends on the time.
+func (v *Vote) HasPeriod() bool { return v.Period != schema.Interval{} }
 
 // Append appends the encoding of v.
 func (v *Vote) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
-	buffer = codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
+	if buffer = codec.AppendBool(buffer, v.IsShortage); v.HasPeriod() {
+		buffer[len(buffer)-1] |= periodFlag
+		buffer = codec.AppendInt(codec.AppendInt(buffer, v.Period.StartsAt), v.Period.EndsAt)
+	}
+	buffer = codec.AppendInt(buffer, v.MaxQuantity)
 	if v.Verdict == Queued {
 		buffer = codec.AppendBool(codec.AppendBytes(buffer, v.PurchaseLimits), v.IsStalled)
 	}
@@ -113,8 +128,12 @@ func (v *Vote) Append(buffer []byte) []byte {
 func ReadVote(reader *codec.Reader) Vote {
 	v := Vote{
 		Sequence: reader.ReadUint(), Verdict: Verdict(reader.ReadUint8()), Code: schema.Code(reader.ReadUint8()), Detail: reader.ReadBytes(),
-		IsShortage: reader.ReadBool(), MaxQuantity: reader.ReadInt(),
 	}
+	flags := reader.ReadUint8()
+	if flags&periodFlag != 0 {
+		v.Period = schema.Interval{StartsAt: reader.ReadInt(), EndsAt: reader.ReadInt()}
+	}
+	v.IsShortage, v.MaxQuantity = flags&shortageFlag != 0, reader.ReadInt()
 	if v.Verdict == Queued {
 		v.PurchaseLimits, v.IsStalled = reader.ReadBytes(), reader.ReadBool()
 	}

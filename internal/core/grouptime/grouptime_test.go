@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/steppedclock"
 )
 
@@ -17,13 +18,15 @@ type testGroup struct {
 	clocks     [layout.ReplicaCount]*MajorityClock
 	wallErrors [layout.ReplicaCount]time.Duration
 	isDown     [layout.ReplicaCount]bool
+	gate       version.Gate
 }
 
 func newTestGroup() *testGroup {
 	g := &testGroup{now: time.Now()}
+	g.gate.Activate(version.Supported.Max)
 	group := &layout.Group{Members: [layout.ReplicaCount]layout.NodeID{0, 1, 2, 3, 4}}
 	for _, node := range group.Members {
-		g.clocks[node] = NewMajorityClock(group, message.Outbox{Self: message.Address{Node: node}, Sender: g})
+		g.clocks[node] = NewMajorityClock(group, message.Outbox{Self: message.Address{Node: node}, Sender: g, VersionGate: &g.gate})
 	}
 	return g
 }
@@ -90,7 +93,7 @@ func TestClockIsUnknownWithoutMajority(t *testing.T) {
 func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
 	g := newTestGroup()
 	g.runFor(time.Second)
-	source := NewSource(g.clocks[0], new(int64))
+	source := NewSource(g.now, g.clocks[0], new(int64))
 	previous := source.IssueTimestamp(g.readClock(0))
 	for node := range g.wallErrors {
 		g.wallErrors[node] = -120 * time.Second
@@ -111,7 +114,7 @@ func TestFirstTimestampFollowsReplicatedState(t *testing.T) {
 	g.runFor(time.Second)
 	for lead, expectedLead := range map[time.Duration]time.Duration{-time.Hour: 0, year: year} {
 		logged := g.now.Add(lead).UnixMilli()
-		source := NewSource(g.clocks[0], &logged)
+		source := NewSource(g.now, g.clocks[0], &logged)
 		g.requireError(t, source.IssueTimestamp(g.now), expectedLead)
 	}
 }
@@ -119,7 +122,7 @@ func TestFirstTimestampFollowsReplicatedState(t *testing.T) {
 func TestLogAdvancesOnlyToIssuedTimestamps(t *testing.T) {
 	g := newTestGroup()
 	g.runFor(time.Second)
-	source := NewSource(g.clocks[0], new(int64))
+	source := NewSource(g.now, g.clocks[0], new(int64))
 	first := source.IssueTimestamp(g.now)
 	second := source.IssueTimestamp(g.now.Add(time.Second))
 	if logged, isNeeded := source.AdvanceLog(first); !isNeeded || logged != second {
@@ -130,4 +133,38 @@ func TestLogAdvancesOnlyToIssuedTimestamps(t *testing.T) {
 			t.Errorf("AdvanceLog(%d) returned %d, although %d is proposed", timestamp, logged, second)
 		}
 	}
+}
+
+func TestSourceIsAheadOnlyAfterMajorityIsSetBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		wallErrors [layout.ReplicaCount]time.Duration
+		isDown     [layout.ReplicaCount]bool
+		isAhead    bool
+	}{
+		"three set back":              {wallErrors: [...]time.Duration{0, 0, -time.Hour, -time.Hour, -time.Hour}, isAhead: true},
+		"three set back and two down": {[...]time.Duration{-time.Hour, -time.Hour, -time.Hour, 0, 0}, [...]bool{3: true, 4: true}, true},
+		"two set back":                {wallErrors: [...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}},
+		"two set back and two down":   {[...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}, [...]bool{3: true, 4: true}, false},
+		"all set back slightly":       {wallErrors: [...]time.Duration{-MaxLead, -MaxLead, -MaxLead, -MaxLead, -MaxLead}},
+	} {
+		g := newTestGroup()
+		g.runFor(5 * time.Second)
+		source := NewSource(g.now, g.clocks[0], new(int64))
+		source.IssueTimestamp(g.now)
+		g.wallErrors, g.isDown = test.wallErrors, test.isDown
+		if g.runFor(2 * readingInterval); source.IsAhead(g.readClock(0)) != test.isAhead {
+			t.Errorf("%s: IsAhead returned %t", name, !test.isAhead)
+		}
+	}
+}
+
+func TestTimeOfDownMembersIsConfirmedBesideSlowClock(t *testing.T) {
+	g := newTestGroup()
+	g.runFor(5 * time.Second)
+	g.isDown[3], g.isDown[4], g.wallErrors[1] = true, true, -time.Hour
+	g.runFor(time.Minute)
+	if earlier := g.now.Add(-2 * readingInterval).UnixMilli(); g.clocks[0].ConfirmTime(earlier) != earlier || !g.clocks[0].IsAccurate(g.now) {
+		t.Errorf("ConfirmTime(%d) returned %d, and IsAccurate %t", earlier, g.clocks[0].ConfirmTime(earlier), g.clocks[0].IsAccurate(g.now))
+	}
+	g.requireError(t, g.clocks[0].GetTime(g.now), 0)
 }

@@ -12,11 +12,13 @@ type Source struct {
 	logged *int64
 	// issued is the last timestamp, or 0. proposed is the last result of AdvanceLog.
 	issued, proposed int64
+	startedAt        time.Time
 }
 
 // NewSource requires that logged includes all entries of earlier leaderships.
-func NewSource(clock *MajorityClock, logged *int64) Source {
-	return Source{clock: clock, logged: logged}
+func NewSource(now time.Time, clock *MajorityClock, logged *int64) Source {
+	clock.inferUnheardMembers(now, *logged)
+	return Source{clock: clock, logged: logged, startedAt: now}
 }
 
 // IssueTimestamp returns Unix milliseconds, and requires MajorityClock.IsKnown. The result stands still while the
@@ -29,6 +31,17 @@ func (s *Source) IssueTimestamp(now time.Time) int64 {
 // PeekTimestamp is what IssueTimestamp would return. It lets later timestamps be lower, if the majority is set back.
 func (s *Source) PeekTimestamp(now time.Time) int64 {
 	return max(s.issued, *s.logged, s.clock.GetTime(now))
+}
+
+// GetUpperBound returns a time that neither the group's nor any timestamp has exceeded.
+func (s *Source) GetUpperBound(now time.Time) int64 {
+	return max(s.PeekTimestamp(now), s.clock.GetUpperBound(now))
+}
+
+// IsAhead reports whether the timestamps would stand still for over MaxLead. It needs readings from this leadership,
+// because the local monotonic clock stops while a machine is suspended.
+func (s *Source) IsAhead(now time.Time) bool {
+	return s.clock.isBehind(now, s.startedAt, max(s.issued, *s.logged)-MaxLead.Milliseconds())
 }
 
 // AdvanceLog returns the time that the log must have ahead of a record with timestamp, if it needs a new one.

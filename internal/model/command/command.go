@@ -38,6 +38,8 @@ const (
 	SalvageRequired byte = 22
 	// HoldsEnded has Unix milliseconds before which no active or later hold expires.
 	HoldsEnded byte = 30
+	// TimeSetBack has Unix milliseconds to which it lowers the times of earlier GroupTime and HoldsEnded commands.
+	TimeSetBack byte = 31
 )
 
 // Commands of inventory and payment groups.

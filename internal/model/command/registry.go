@@ -43,6 +43,7 @@ var registry = []Definition{
 	{Type: SalesVerified, Name: "SalesVerified", Kinds: orderKinds, Since: version.Initial},
 	{Type: SalvageRequired, Name: "SalvageRequired", Kinds: orderKinds, Since: version.Initial},
 	{Type: HoldsEnded, Name: "HoldsEnded", Kinds: orderKinds, Since: version.Initial},
+	{Type: TimeSetBack, Name: "TimeSetBack", Kinds: orderKinds, Since: version.Second},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},

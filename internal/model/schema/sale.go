@@ -31,6 +31,21 @@ type Sale struct {
 // AppliesAt is false for a nil Sale.
 func (s *Sale) AppliesAt(createdAt int64) bool { return s != nil && s.Contains(createdAt) }
 
+// NarrowPeriod returns the times around createdAt, in period, during which s neither starts nor ends. A zero period has all times.
+func (s *Sale) NarrowPeriod(period Interval, createdAt int64) Interval {
+	if period == (Interval{}) {
+		period.EndsAt = MaxTime + 1
+	}
+	for _, boundary := range [...]int64{s.StartsAt, s.EndsAt} {
+		if boundary <= createdAt {
+			period.StartsAt = max(period.StartsAt, boundary)
+		} else {
+			period.EndsAt = min(period.EndsAt, boundary)
+		}
+	}
+	return period
+}
+
 // Equal accepts nil for either Sale.
 func (s *Sale) Equal(other *Sale) bool { return s == other || s != nil && other != nil && *s == *other }
 

@@ -37,19 +37,25 @@ func (f *Faults) getTransferTime(size int) time.Duration {
 	return time.Duration(float64(size) / f.BytesPerSecond * float64(time.Second))
 }
 
-// computeZoneDelay returns the delay of what this node sends to a peer. A delay costs its sender a wake-up that a real
-// network would not. The first zone, where the leaders prefer to be and one wake-up serves many peers, therefore delays by
-// the whole round trip, and nothing is delayed on its way there. This equals half a round trip on every hop with that zone's
-// clocks shifted: each chain of messages that returns to its zone, as a request's does, takes the same time.
+// maxZoneShift is the most that computeZoneDelay moves from one direction to the other. More would hide the errors that a
+// one-way delay causes in the nodes' clock readings.
+const maxZoneShift = time.Millisecond
+
+// computeZoneDelay returns the delay of what this node sends to a peer: half a round trip, with the first zone's clocks shifted.
+// Each chain of messages that returns to its zone, as a request's does, takes the same time as without the shift.
+// A delay costs its sender a wake-up that a real network would not. The shift leaves none on a short way to the first
+// zone, where the leaders prefer to be and one wake-up serves many peers.
 func (d directory) computeZoneDelay(from, to layout.NodeID, zoneRoundTrip time.Duration) time.Duration {
 	firstZone, source, destination := d[0].Zone, d[from].Zone, d[to].Zone
-	switch {
-	case destination == source || destination == firstZone:
+	switch oneWay := zoneRoundTrip / 2; {
+	case destination == source:
 		return 0
+	case destination == firstZone:
+		return oneWay - min(oneWay, maxZoneShift)
 	case source == firstZone:
-		return zoneRoundTrip
+		return oneWay + min(oneWay, maxZoneShift)
 	default:
-		return zoneRoundTrip / 2
+		return oneWay
 	}
 }
 

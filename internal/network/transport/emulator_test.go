@@ -25,6 +25,14 @@ func TestEveryCycleTakesHalfARoundTripPerZoneCrossing(t *testing.T) {
 	}
 }
 
+func TestLongRoundTripDelaysBothDirections(t *testing.T) {
+	peers := directory{{Zone: "a"}, {Zone: "b"}}
+	outward, inward := peers.computeZoneDelay(0, 1, 80*time.Millisecond), peers.computeZoneDelay(1, 0, 80*time.Millisecond)
+	if outward != 41*time.Millisecond || inward != 39*time.Millisecond {
+		t.Errorf("the delays are %v and %v, expected 41ms and 39ms", outward, inward)
+	}
+}
+
 func TestSlowNetworkDelaysMessagesAndLosesNone(t *testing.T) {
 	const messageCount, size = 20, 50_000
 	for name, test := range map[string]struct {

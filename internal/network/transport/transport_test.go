@@ -97,7 +97,7 @@ func TestIdleCloseLosesNothing(t *testing.T) {
 func TestZoneDelayIsALowerBound(t *testing.T) {
 	const delay, messageCount = 3 * time.Millisecond, 300
 	nodes, _ := createNodes(t, "ab")
-	nodes[0].options.ZoneRoundTrip = delay
+	nodes[0].options.ZoneRoundTrip = 2 * (delay - maxZoneShift)
 	start := time.Now()
 	nodes[1].options.Deliver = func(messages []message.Message) {
 		for _, m := range messages {

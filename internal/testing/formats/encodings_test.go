@@ -16,6 +16,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/golden"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
 )
@@ -89,6 +90,11 @@ func TestMessagesAreFrozen(t *testing.T) {
 	reading := codec.NewReader([]byte{0, 1})
 	grouptime.NewMajorityClock(&l.Groups[1], recorder.NewOutbox()).ReceiveReading(now, 1, &reading)
 	recorder.AddPayload(values, "ClockReading")
+	outbox := recorder.NewOutbox()
+	outbox.VersionGate.Activate(version.Second)
+	reading = codec.NewReader([]byte{0, 1, 2, 4, 6, 8})
+	grouptime.NewMajorityClock(&l.Groups[1], outbox).ReceiveReading(now, 1, &reading)
+	recorder.AddPayload(values, "ClockReading/with uptimes")
 	values.Add("layout.groups", layout.New([]layout.Group{*golden.ListSamples[layout.Group]()[0]}, 1).AppendGroups(nil))
 
 	// TestRecordedLogsApplyAsBefore has whole batches.

@@ -263,8 +263,7 @@ func (f *fault) holdDecisions() {
 
 func (f *fault) advanceClock() {
 	n := f.drawTargets()[0]
-	jump := f.DrawDuration(10 * time.Second)
-	n.clockOffset, n.monotonicJump = n.clockOffset+jump, n.monotonicJump+jump
+	n.AdvanceClock(f.DrawDuration(10 * time.Second))
 	f.Tracef("advance the clock of %v", n)
 }
 

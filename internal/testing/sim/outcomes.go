@@ -80,7 +80,7 @@ func newChecker(s *Simulation) *checker {
 		var previous schema.Record
 		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(key, encoded []byte) bool {
 			if record := MustDecode(schema.DecodeRecord(encoded)); len(key) == schema.AttemptKeySize { // A restored key is longer.
-				if record.CreatedAt < previous.CreatedAt {
+				if record.CreatedAt < previous.CreatedAt && !s.mayTimeDecrease(group) {
 					Failf("decreasing time: attempt %v has %d, and attempt %v has %d", previous.Attempt, previous.CreatedAt, record.Attempt, record.CreatedAt)
 				}
 				previous = record

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/linearizability"
@@ -15,7 +16,7 @@ import (
 type groupClock struct {
 	// offsets has the highest that each member's clock has had.
 	offsets [layout.ReplicaCount]time.Duration
-	// maxJump is the largest Node.monotonicJump. A leader extrapolates the members' readings by its monotonic clock.
+	// maxJump is the largest Node.monotonicJump. Before version.Second, only a leader's monotonic clock extrapolates the readings.
 	maxJump time.Duration
 	// readings has the bound at each logical time from firstTime on.
 	firstTime int64
@@ -52,7 +53,10 @@ func (s *Simulation) advanceTime() int64 {
 		if group.Kind != layout.Order || !group.HasServed() {
 			continue
 		}
-		bound := s.ReadMajorityTime(group.ID) + s.getGroupClock(group.ID).maxJump.Milliseconds() + 1
+		bound := s.ReadMajorityTime(group.ID) + 1
+		if s.hasTopology || s.hasMajorityOf(&group, (*Node).hasClockJumped) { // A run with a topology starts at version.Initial.
+			bound += s.getGroupClock(group.ID).maxJump.Milliseconds()
+		}
 		if highest = max(highest, bound); !s.hasResizes {
 			s.getGroupClock(group.ID).addReading(logicalTime, bound)
 		}
@@ -80,18 +84,46 @@ func (s *Simulation) findLogicalTime(group layout.GroupID, timestamp int64) (log
 }
 
 // checkSaleTime checks that a sale has not applied to an outcome before the majority's clocks had reached its start.
+// A timestamp by which no sale has applied is only an estimate.
 func (c *checker) checkSaleTime(o *outcome) {
+	isReached := func(timestamp int64) bool {
+		logicalTime, isFound := c.findLogicalTime(o.request.Group, timestamp)
+		return isFound && logicalTime < o.returnTime
+	}
+	isCart := o.request.Operation == schema.Hold || o.request.Operation == schema.Checkout && o.request.Cart.Hold == nil
 	for _, line := range o.request.Cart.Lines {
-		for _, sale := range o.write.Sales[string(line.SKU)] {
+		sales, earlyCount := o.write.Sales[string(line.SKU)], 0
+		for _, sale := range sales {
 			if sale.StartsAt > o.CreatedAt || o.CreatedAt >= sale.EndsAt {
 				continue
 			}
-			if startTime, isReached := c.findLogicalTime(o.request.Group, sale.StartsAt); !isReached || startTime >= o.returnTime {
+			if !isReached(sale.StartsAt) {
+				earlyCount++
+			}
+			isJudged := isCart && (o.Code == schema.OK || o.Code == schema.PriceChanged && bytes.Equal(o.SKU, line.SKU))
+			if isJudged && earlyCount == len(sales) || !isReached(sale.StartsAt-grouptime.MaxLead.Milliseconds()) {
 				Failf("early sale: %v has a time in %+v, which had not started", o, sale)
 			}
 			c.Counters["outcomes during a sale"]++
 		}
 	}
+}
+
+// mayTimeDecrease is true after a fault of a majority of a group's clocks. Their jumps also advance the time of a silent member.
+func (s *Simulation) mayTimeDecrease(group *layout.Group) bool {
+	return s.hasMajorityOf(group, func(n *Node) bool { return n.isClockSetBack }) || s.hasMajorityOf(group, (*Node).hasClockJumped)
+}
+
+func (n *Node) hasClockJumped() bool { return n.monotonicJump > 0 }
+
+func (s *Simulation) hasMajorityOf(group *layout.Group, isMatch func(*Node) bool) bool {
+	matchCount := 0
+	for _, member := range group.Members {
+		if isMatch(s.Nodes[member]) {
+			matchCount++
+		}
+	}
+	return matchCount >= QuorumSize
 }
 
 func (w *workload) readCustomerTime(customer []byte) int64 {

@@ -34,8 +34,8 @@ With an inherited record at T + 14 h and a sale from T + 1 h, no `created_at` at
 
 That deleted a search of 80 seeks and a replicated field. Test: `TestRestoredRecordFromWrongClockNeitherOpensSaleNorExpiresHold`.
 
-**Limits.** If three clocks of a set run ahead and are corrected, the time stands still until they reach it. A backup and a restore
-end that. While two members have been down since a replica started, one slow clock among the other three slows its estimate.
+**Limits.** If three clocks of a set ran ahead and were corrected, the time stood still until they reached it. While two members had been down since a
+replica started, one slow clock among the other three slowed its estimate. [Bounds on the time](time-bounds.md) have since replaced both rules.
 
 **Deadlines** are now monotonic: the wall clock at the start of the process plus the time since. A gateway can still hold the offset of
 an earlier process, so a deadline more than 10 s ahead counts as passed, and the refusal carries the new clock.

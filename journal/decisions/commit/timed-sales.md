@@ -21,7 +21,7 @@ Cached counts are per SKU and interval. Changing the interval therefore needs no
 **Import.** WooCommerce exports have a column `Sale price`, which was ignored and now matches `sale_price`. It stays ignored unless the file has the sale's times.
 The first version also broke the documented `--column price="Sale price"`.
 
-**What a wrong clock can still do.**
+**What a wrong clock could still do,** until sales and expiries used [bounds on the time](time-bounds.md).
 
 - The simulator's fault that advances a clock also advances the monotonic one. Five of 1,500 seeds then expired a hold early, because a leader extrapolates the members' readings by that clock.
   Setting a real wall clock does not do that, so the check allows for those jumps. Treating a late timer as a jump would make an overloaded leader refuse requests.

@@ -22,6 +22,8 @@ type attempt struct {
 	livenessCheck liveness.Check
 	// createdCount sums the votes on a creation of accounts.
 	createdCount uint64
+	// boundaryWait is for the retry after an abort by checkPeriod or checkExpiry, or nil.
+	boundaryWait *boundaryWait
 	// startedChecks is a set, which includes runningCheck.
 	runningCheck, startedChecks checkKind
 	// refusal, unless it is schema.OK, ends the transaction after an abort, instead of a retry.
@@ -98,6 +100,12 @@ func (l *leader) receiveVote(now time.Time, from *twophase.Stream, vote *commit.
 	a, branch := getAttempt(voting), voting.FindOpenBranch(from)
 	if branch == nil {
 		return
+	}
+	if vote.HasPeriod() {
+		if a.boundaryWait = l.checkPeriod(now, vote.Period); a.boundaryWait != nil {
+			l.ConcludeAttempt(now, voting, twophase.AbortCode)
+			return
+		}
 	}
 	scheduler.ResolveLateVote(voting, vote)
 	a.RecordVote(branch, vote)

@@ -106,6 +106,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		}
 	case command.GroupTime:
 		c.loggedTime = max(c.loggedTime, reader.ReadInt())
+	case command.TimeSetBack:
+		c.applyTimeSetBack(reader.ReadInt())
 	case command.HoldsEnded:
 		c.holdsActiveFrom = max(c.holdsActiveFrom, reader.ReadInt())
 	case command.TermOffset:
@@ -197,7 +199,8 @@ func (c *Coordinator) ListProblems() []control.Problem {
 	if c.leader == nil {
 		return c.resharder.ListProblems()
 	}
-	return c.leader.appendVerificationProblem(c.state.AppendProblems(c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems()), c.group.Name))
+	problems := c.state.AppendProblems(c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems()), c.group.Name)
+	return c.leader.appendTimeProblems(c.leader.appendVerificationProblem(problems))
 }
 
 // GetReconciliationState implements replication.Reconciler.
@@ -252,7 +255,9 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 			c.refuseRequest(&request)
 		}
 	case messageType == message.ClockReading:
-		c.clock.ReceiveReading(now, m.From.Node, &reader)
+		if c.clock.ReceiveReading(now, m.From.Node, &reader); c.leader != nil {
+			c.leader.setTimeBack(now)
+		}
 	case messageType == message.WaitReplies && c.leader != nil:
 		c.leader.liveness.ReceiveReplies(now, &reader)
 	case messageType == message.LeaderHint:
@@ -267,10 +272,10 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 // Flush implements message.Actor.
 func (c *Coordinator) Flush(now time.Time) (wakeAt time.Time) {
 	c.now = now
-	wakeAt = c.clock.Flush(now)
 	if c.leader != nil {
-		wakeAt = message.GetEarlier(wakeAt, c.leader.flush(now))
+		wakeAt = c.leader.flush(now)
 	}
+	wakeAt = message.GetEarlier(wakeAt, c.clock.Flush(now))
 	wakeAt = message.GetEarlier(wakeAt, c.resharder.Flush(now))
 	c.responder.Flush(now)
 	return wakeAt

@@ -102,6 +102,8 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 		l.answerWaiters(a, record)
 	case a.refusal != schema.OK:
 		l.refuseTransaction(t, a.refusal)
+	case a.boundaryWait != nil:
+		l.scheduler.ScheduleRetry(now, &t.Transaction, a.boundaryWait, t.cart.HasExcess())
 	default:
 		l.scheduler.ScheduleRetry(now, &t.Transaction, &t.cart, t.cart.HasExcess())
 	}

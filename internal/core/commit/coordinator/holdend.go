@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -17,10 +18,22 @@ func (l *leader) abortInvalidHoldEnd(a *attempt) {
 		t.fullSKUs = nil
 	case isRelease && a.Code == schema.LimitExceeded:
 		t.fullSKUs, a.Code = append(t.fullSKUs, bytes.Clone(a.SKU)), twophase.AbortCode
-	case a.Plan.IsLateCheckout(a.CreatedAt), isRelease && a.Code != schema.OK && a.Code != schema.HoldNotActive:
+	case isRelease && a.Code == schema.OK:
+		if a.boundaryWait = l.checkExpiry(a.Plan, a.CreatedAt); a.boundaryWait != nil {
+			a.Code, t.fullSKUs = twophase.AbortCode, nil
+		}
+	case a.Plan.IsLateCheckout(a.CreatedAt), isRelease && a.Code != schema.HoldNotActive:
 		a.Code, a.refusal = twophase.AbortCode, schema.Expired // The gateway or the retry scan starts it again.
 		t.MarkDecided()
 	}
+}
+
+// checkExpiry returns nil unless a release at timestamp would be stored as an expiry that the members' clocks have yet to confirm.
+func (l *leader) checkExpiry(plan *operation.Plan, timestamp int64) *boundaryWait {
+	if hold, _ := schema.PeekHold(plan.Request); timestamp >= hold.ExpiresAt && l.clock.ConfirmTime(hold.ExpiresAt) < hold.ExpiresAt {
+		return &boundaryWait{l, hold.ExpiresAt}
+	}
+	return nil
 }
 
 // replanRelease precedes each retry of a release. It writes units off only directly after the votes that refused them.

@@ -67,7 +67,7 @@ type leader struct {
 
 func newLeader(now time.Time, c *Coordinator) *leader {
 	l := &leader{
-		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, timestamps: grouptime.NewSource(c.clock, &c.loggedTime),
+		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, timestamps: grouptime.NewSource(now, c.clock, &c.loggedTime),
 		reconciliation: reconcile.NewReconciliation(c.layout, c.group, &c.state.Confirmation),
 	}
 	l.expirer.next.ExpiresAt, l.expirer.earliestNew = c.holdsActiveFrom, noExpiry

@@ -16,13 +16,15 @@ const metadataVersion = 4
 type metadata struct {
 	// termOffset plus the Raft term is the term of attempts and streams.
 	termOffset uint64
-	// loggedTime is the highest command.GroupTime.
-	loggedTime int64
-	digests    reconcile.PeerDigests
+	// loggedTime is the highest command.GroupTime since the last command.TimeSetBack, which skipped lastSetBack.
+	loggedTime  int64
+	lastSetBack schema.Interval
+	digests     reconcile.PeerDigests
 	// areSalesVerified is set by command.SalesVerified, until a restore.
 	areSalesVerified bool
 	losses           []schema.AcceptedLoss
-	// holdsActiveFrom is the highest command.HoldsEnded. It only shortens a new leader's scan, so 0 is always valid.
+	// holdsActiveFrom is the highest command.HoldsEnded, unless a command.TimeSetBack has lowered it.
+	// It only shortens a new leader's scan, so 0 is always valid.
 	holdsActiveFrom int64
 }
 
@@ -32,7 +34,11 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	buffer = c.gate.AppendState(c.digests.Append(codec.AppendInt(buffer, c.loggedTime)))
 	buffer = c.maintainer.Append(codec.AppendInt(codec.AppendBool(buffer, c.areSalesVerified), c.holdsActiveFrom))
 	buffer = c.resharder.AppendState(buffer)
-	return schema.AppendAcceptedLosses(buffer, c.losses...)
+	buffer = schema.AppendAcceptedLosses(buffer, c.losses...)
+	if c.lastSetBack != (schema.Interval{}) { // Only a command of version.Second sets it.
+		buffer = codec.AppendInt(codec.AppendInt(buffer, c.lastSetBack.StartsAt), c.lastSetBack.EndsAt)
+	}
+	return buffer
 }
 
 // Restore implements replication.StateMachine.
@@ -66,6 +72,9 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	}
 	if version > 2 { // Version 3 can continue with the mismatches that an operator had accepted.
 		c.addLosses(schema.ReadAcceptedLosses(&reader))
+	}
+	if version > 3 && reader.HasMore() {
+		c.lastSetBack = schema.Interval{StartsAt: reader.ReadInt(), EndsAt: reader.ReadInt()}
 	}
 	return reader.Err()
 }

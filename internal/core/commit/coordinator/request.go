@@ -114,10 +114,17 @@ func (l *leader) planTransaction(now time.Time, t *transaction, request *schema.
 		l.refuseStoppedWrite(t, l.getWriteRefusal())
 	case l.awaitsVerification(&t.Plan):
 		l.refuseTransaction(t, schema.NotLeader) // The gateway asks again.
+	case t.Plan.Spec.ActiveHolds > 0 && !l.clock.IsAccurate(now): // Its expires_at could be too early.
+		l.refuseTransaction(t, schema.Expired)
 	case t.Plan.HoldExpiry != 0 && l.deferLateCheckout(now, t, subject):
 	case t.Plan.Decline != schema.OK:
 		l.scheduler.Decline(now, &t.Transaction, scheduler.Decline{Code: t.Plan.Decline})
 	default:
+		if request.Operation == schema.ReleaseHold {
+			if wait := l.checkExpiry(&t.Plan, l.timestamps.PeekTimestamp(now)); wait != nil {
+				t.SetBlocker(wait)
+			}
+		}
 		l.scheduler.Start(now, &t.Transaction)
 	}
 }

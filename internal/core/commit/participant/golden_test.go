@@ -21,10 +21,11 @@ func TestFormatsAreFrozen(t *testing.T) {
 	golden.AddAppended(values, "message.StreamReply/Positions", (*reconcile.Positions).Append)
 	for _, verdict := range []commit.Verdict{commit.Yes, commit.No, commit.Queued} {
 		golden.AddSamples(values, fmt.Sprint("message.StreamReply/Vote ", uint8(verdict)), func(vote *commit.Vote) []byte {
-			vote.Verdict = verdict
+			vote.Verdict, vote.Period = verdict, schema.Interval{}
 			return vote.Append(nil)
 		})
 	}
+	golden.AddAppended(values, "message.StreamReply/Vote with a period", (*commit.Vote).Append)
 	values.Add("commit.purchaseLimits", commit.AppendIntervalLimit(commit.AppendPurchaseLimit(nil, []byte("a"), 11), []byte("b"), 12, *golden.ListSamples[schema.Interval]()[0]))
 	golden.Require(t, "participant", values)
 }

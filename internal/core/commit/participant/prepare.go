@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // openReservation opens the rows of a prepare, without reserving them.
@@ -40,12 +41,19 @@ func (p *Participant) applyPrepare(coordinator layout.GroupID, s *source, prepar
 	p.votes = vote.Append(p.votes)
 }
 
+func (p *Participant) addPeriod(vote *commit.Vote, r *escrow.Reservation) {
+	if r.Period.EndsAt != 0 && p.outbox.VersionGate.Allows(version.Second) {
+		vote.Period = r.Period
+	}
+}
+
 // tryReserve reserves all changes of a prepare or none, and fills vote. previous is the queue that it has just left, or nil.
 func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *prepareQueue) {
 	r := p.openReservation(prepare)
 	vote.Sequence, vote.Verdict = prepare.Sequence, commit.Contended
 	if p.mayVote() {
 		p.book.FillVote(vote, r, &prepare.Prepare, p.rules)
+		p.addPeriod(vote, r)
 	}
 	if change := p.findBlockedChange(pending, prepare, vote, previous); change != nil {
 		vote.IsStalled = p.enqueuePrepare(coordinator, pending, change).isStalled

@@ -102,6 +102,7 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 		pending := s.pending.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence})
 		if pending != nil && pending.reservation != nil && pending.reservation.IsAccepted {
 			vote.Verdict, vote.Detail = commit.Yes, pending.reservation.Detail
+			p.addPeriod(&vote, pending.reservation)
 			if pending.reservation.IsLate {
 				vote.Verdict = commit.LateYes
 			}

@@ -24,6 +24,7 @@ func requireTrueTime(s *sim.Scenario, key string, offset time.Duration) {
 	}
 }
 
+// The time stands still for up to grouptime.MaxLead. TestPricesAndExpiriesFollowCorrectedClocks has a longer step.
 func TestTimestampsDoNotDecreaseWhenAllClocksAreSetBack(t *testing.T) {
 	for name, idleTime := range map[string]time.Duration{"from the log": 0, "from a checkpoint": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -31,7 +32,7 @@ func TestTimestampsDoNotDecreaseWhenAllClocksAreSetBack(t *testing.T) {
 				setClocks(s, time.Hour, s.Nodes...)
 				order := s.AwaitOutcome(s.Send(s.NewCheckout("first", 1)), schema.OK)
 				s.RunFor(idleTime)
-				setClocks(s, time.Hour-120*time.Second, s.Nodes...)
+				setClocks(s, time.Hour-idleTime-2500*time.Millisecond, s.Nodes...)
 				next := s.AwaitOutcome(s.Send(s.NewCheckout("next", 1)), schema.OK)
 				sim.RequireEqual("the time of the next order", next.CreatedAt, order.CreatedAt)
 				refund := s.NewOwnedRequest(layout.Order, schema.Request{Operation: schema.Refund, Owner: sim.CustomerName, Key: []byte("refund"), Order: order.GetOrderID()})

@@ -79,7 +79,7 @@ type Waiter struct {
 	ArrivalSequence uint64
 }
 
-// Blocker is something that a retry waits for.
+// Blocker is something that an attempt waits for.
 type Blocker interface{ IsBlocking() bool }
 
 // Transaction is a request that has no outcome yet, with its duplicates. It has at most one unproposed attempt.
@@ -126,6 +126,9 @@ func (t *Transaction) GetRetryCount() int { return int(t.retry.Count) }
 
 // ListWaiters returns at least the first request. The caller must not modify the result.
 func (t *Transaction) ListWaiters() []Waiter { return t.waiters }
+
+// SetBlocker makes the first attempt of t wait for blocker.
+func (t *Transaction) SetBlocker(blocker Blocker) { t.blocker = blocker }
 
 // MarkDecided keeps t from starting another attempt, and from being declined or cancelled.
 func (t *Transaction) MarkDecided() { t.state = Decided }

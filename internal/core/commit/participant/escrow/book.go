@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/base/objectpool"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -27,8 +28,10 @@ type Reservation struct {
 	IsAccepted, IsLate bool
 	poolIndex          uint32
 	Detail             []byte
-	Changes            []ReservedChange
-	serial             uint64
+	// Period is that of commit.Vote.
+	Period  schema.Interval
+	Changes []ReservedChange
+	serial  uint64
 	// firstChanges backs Changes for a typical cart.
 	firstChanges [3]ReservedChange
 }

@@ -15,11 +15,14 @@ type Rules struct{}
 func (*Rules) GetTraits() escrow.Traits { return escrow.Traits{IsShared: true, HasCatalog: true} }
 
 // EvaluateChange implements escrow.Rules. It adds a purchase limit whatever the verdict, so that a queued cart can be declined.
-// A sale is judged by the attempt's time, so all groups agree on it and none reads a clock.
+// A sale is judged by the attempt's time, so all groups agree on it and none reads a clock. The coordinator checks r.Period.
 func (*Rules) EvaluateChange(r *escrow.Reservation, change *commit.Change, row *escrow.Row) (commit.Verdict, schema.Code) {
 	isPurchase := change.Kind == commit.Purchase
 	if isPurchase && row.Exists && row.PurchaseLimit != schema.NoPurchaseLimit {
 		r.Detail = commit.AppendPurchaseLimit(r.Detail, change.Name, row.PurchaseLimit-change.Amount)
+	}
+	if isPurchase && row.Sale != nil {
+		r.Period = row.Sale.NarrowPeriod(r.Period, r.CreatedAt)
 	}
 	price, isOnSale := row.Price, row.OnSale
 	if sale := row.Sale; isPurchase && sale.AppliesAt(r.CreatedAt) {
