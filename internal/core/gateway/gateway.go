@@ -51,6 +51,10 @@ type pendingCall struct {
 	hasResponse, hasShortTimeout bool
 }
 
+func (p *pendingCall) isShopperWrite() bool {
+	return p.priority == admission.Write || p.priority == admission.Batch
+}
+
 // groupState is what the gateway knows about one group.
 type groupState struct {
 	flows        [admission.PriorityCount]flow
@@ -90,14 +94,13 @@ type Gateway struct {
 
 	callQueue
 	// eventFirstID is the first request ID of the current event with submissions.
-	eventFirstID  uint64
-	sharedReads   sharedReads
-	responseChunk [responseChunkSize]receivedResponse
-	groups        []*groupState
-	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
-	isIsolated    bool
-	// lastAbandonedID tells the late answer to a call that its client has left from the second answer to a recent one.
-	lastAbandonedID uint64
+	eventFirstID    uint64
+	sharedReads     sharedReads
+	responseChunk   [responseChunkSize]receivedResponse
+	groups          []*groupState
+	sharedCredits   [admission.PriorityCount - admission.Batch]admission.Credit
+	isIsolated      bool
+	abandonedWrites abandonedWrites
 	latePeriods     map[layout.NodeID]latePeriod
 	// limitedCredits has those whose limit is on.
 	limitedCredits []*admission.Credit
@@ -338,7 +341,9 @@ func (g *Gateway) receiveShedCopy(p *pendingCall, code schema.Code) {
 }
 
 func (g *Gateway) abandonCall(id uint64, p *pendingCall) {
-	g.lastAbandonedID = max(g.lastAbandonedID, id)
+	if p.isShopperWrite() {
+		g.abandonedWrites.add(id, p.startedAt)
+	}
 	if p.livenessCheckedAt == 0 && p.startedAt >= g.getFlow(p).lastCheckedStart { // Otherwise it may have waited for its customer's decline.
 		g.observeFailure(p)
 		g.checkLatePeriod(g.GetLeader(p.group))

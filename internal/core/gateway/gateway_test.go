@@ -177,9 +177,9 @@ func TestTimeoutsLimitGatewayOnlyWithLateAnswers(t *testing.T) {
 	}{{1, 0, false}, {1, 100, true}, {16, 100, false}} { // So few shoppers do not cause their own timeouts.
 		m := newQueueModel()
 		m.run(time.Second, 1, 100)
-		m.latency = 700 * time.Millisecond
 		submissions, isShedding := map[int]*Submission{}, false
 		for millisecond := range 1200 {
+			m.latency = time.Duration(900+millisecond) * time.Millisecond / 3 // The queue grows.
 			if millisecond%test.checkoutInterval == 0 {
 				submissions[millisecond] = m.submitCheckouts(1)
 			}

@@ -6,32 +6,77 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // A starved leader sheds too late or not at all, since its queue is in a mailbox or a socket. Its gateways then see it
-// answer nothing but calls whose clients have left.
+// answer nothing but writes whose clients have left. So does a gateway behind a slow link, but a link delays all writes
+// equally, whereas a queue grows until writes expire in it.
 
 const (
 	// A gap of minStallDuration between late answers is a stall, whose backlog is late only once.
 	minStallDuration = 3 * admission.MaxLateDuration
-	// After timelyMemory without a timely answer the cause is distance, which no shedding shortens.
+	// After timelyMemory without a timely answer the leader is slow at any load, which no shedding changes.
 	timelyMemory = 10 * time.Second
 	// Fewer than minCongestingCount calls do not cause their own timeouts, so refusing them helps nobody.
 	minCongestingCount = 64
+	// A late answer has waited in a queue if its latency exceeds the lowest by minQueueDelay.
+	minQueueDelay = admission.ClientTimeout / 10
+	// maxAbandonedCount is the size of a generation of abandonedWrites.
+	maxAbandonedCount = 1 << 16
 )
 
-// latePeriod is a time in which a node has answered, but no write in time.
-type latePeriod struct{ start, end, checkedAt instant }
+// abandonedWrites has the start times of the latest writes whose clients have left, by request ID. Any other answer without
+// a pending call is that of a read, or a second one.
+type abandonedWrites struct{ current, previous map[uint64]instant }
 
-func (g *Gateway) observeLateAnswer(leader layout.NodeID) {
-	period := g.latePeriods[leader]
-	if period.end == g.now {
+func (a *abandonedWrites) add(id uint64, startedAt instant) {
+	if a.current == nil || len(a.current) == maxAbandonedCount {
+		a.previous, a.current = a.current, map[uint64]instant{}
+	}
+	a.current[id] = startedAt
+}
+
+func (a *abandonedWrites) remove(id uint64) (startedAt instant, isFound bool) {
+	for _, generation := range [...]map[uint64]instant{a.current, a.previous} {
+		if startedAt, isFound = generation[id]; isFound {
+			delete(generation, id)
+			break
+		}
+	}
+	return startedAt, isFound
+}
+
+// latePeriod is a time in which a node has answered, but only writes that had waited in a queue until their clients left.
+type latePeriod struct {
+	start, end, checkedAt instant
+	// minLatency is that of the late answers since the last timely one or stall. It is 0 once a write has expired among them.
+	minLatency time.Duration
+}
+
+// observeAbandonedAnswer takes a response from an order group that has no pending call.
+func (g *Gateway) observeAbandonedAnswer(leader layout.NodeID, id uint64, code schema.Code) {
+	startedAt, isFound := g.abandonedWrites.remove(id)
+	if !isFound {
 		return
 	}
-	if timelyAt, _ := g.summarizeLeader(leader); timelyAt >= period.start || g.now-period.end >= minStallDuration {
-		period.start = g.now
+	period, latency := g.latePeriods[leader], g.now-startedAt
+	switch code {
+	case schema.Expired:
+		period.minLatency = 0
+	case schema.OK, schema.Overloaded:
+		if period.end != g.now {
+			if timelyAt, _ := g.summarizeLeader(leader); timelyAt >= period.start || g.now-period.end >= minStallDuration {
+				period.start, period.minLatency = g.now, latency
+			}
+		}
+		if period.end = g.now; latency < period.minLatency+minQueueDelay {
+			period.start, period.minLatency = g.now, min(period.minLatency, latency)
+		}
+	default:
+		return
 	}
-	g.latePeriods[leader] = latePeriod{start: period.start, end: g.now}
+	g.latePeriods[leader] = period
 	g.checkLatePeriod(leader)
 }
 

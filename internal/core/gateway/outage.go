@@ -28,8 +28,8 @@ type stall struct {
 
 func (g *Gateway) observeLateResponse(from message.Port, id uint64, code schema.Code) {
 	group, isReplica := g.findGroup(from)
-	if isReplica && id <= g.lastAbandonedID && (code == schema.OK || code == schema.Overloaded) && g.isOrderGroup(group) {
-		g.observeLateAnswer(g.GetLeader(group))
+	if isReplica && g.isOrderGroup(group) {
+		g.observeAbandonedAnswer(g.GetLeader(group), id, code)
 	}
 	switch {
 	case code != schema.OK:

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// A proxy cancels its readiness checks after 250 ms, and the leader answers them after 500 ms.
+func TestLateAnswersToProbesShedNoCheckoutOfStall(t *testing.T) {
+	m := newQueueModel()
+	m.run(time.Second, 1, 100)
+	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
+	probes, pings := map[int]*Submission{}, map[int]startedRequest{}
+	for millisecond := range 2000 {
+		if millisecond%100 == 0 {
+			probes[millisecond] = &Submission{Calls: []Call{{Request: ping}}, Timeout: DefaultTimeout, IsUrgent: true, OnDone: func() {}}
+			m.gateway.Receive(m.now, message.Message{Event: []*Submission{probes[millisecond]}})
+			m.run(time.Millisecond, 0, 0)
+			pings[millisecond] = m.started[len(m.started)-1]
+		}
+		if probe := probes[millisecond-250]; probe != nil {
+			probe.IsCancelled.Store(true)
+		}
+		if started, exists := pings[millisecond*2/3-200]; exists {
+			m.responder.RespondCode(started.caller, schema.OK)
+		}
+		if m.run(time.Millisecond, 1, 0); m.countsByCode[schema.Overloaded] > 0 {
+			t.Fatalf("a checkout was shed %d ms after the start of the stall", millisecond)
+		}
+	}
+}
+
+func TestLinkThatBecomesSlowShedsNothing(t *testing.T) {
+	for _, latency := range []time.Duration{550 * time.Millisecond, 800 * time.Millisecond, 950 * time.Millisecond} {
+		m := newQueueModel()
+		m.run(time.Second, 1, 100)
+		m.latency = latency
+		var submissions []*Submission
+		for millisecond := range 5000 {
+			submissions = append(submissions, m.submitCheckouts(1))
+			if m.countsByCode[schema.Overloaded] > 0 {
+				t.Fatalf("with the latency %v, a checkout was shed after %d ms", latency, millisecond)
+			}
+			if millisecond >= 500 {
+				submissions[millisecond-500].IsCancelled.Store(true)
+			}
+			m.run(time.Millisecond, 0, 100)
+		}
+	}
+}
