@@ -82,9 +82,10 @@ type Query struct {
 	Hash  uint64
 	// End, unless it is zero, follows the last selected attempt.
 	First, End schema.AttemptID
-	// Limit 0 selects all attempts, and SKUs 0 all orders.
+	// Limit 0 selects all attempts.
 	Limit int
-	SKUs  SKUFilter
+	// SKUs, unless it is empty, selects the orders that may have any of them.
+	SKUs []SKUFilter
 }
 
 // List returns the attempts that q selects, in ascending order.
@@ -101,7 +102,7 @@ func (q Query) Scan(reader state.Reader) (attempts []schema.AttemptID, visitedCo
 			return false
 		}
 		visitedCount++
-		if q.SKUs == 0 || SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain(q.SKUs) {
+		if len(q.SKUs) == 0 || slices.ContainsFunc(q.SKUs, SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain) {
 			attempts = append(attempts, schema.ParseAttemptKey(key[:entrySize]))
 		}
 		return q.Limit == 0 || len(attempts) < q.Limit

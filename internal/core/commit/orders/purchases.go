@@ -2,6 +2,8 @@ package orders
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
@@ -37,49 +39,81 @@ type Purchases struct {
 	IsLowerBound bool
 }
 
-// CountPurchases adds a customer's stored purchases of sku in interval to initial, and stops once the sum exceeds limit.
-// cost is the time of a complete count, in reads of an order.
-func (v View) CountPurchases(customer, sku []byte, interval schema.Interval, initial Count, limit int64) (purchases Purchases, cost int) {
-	purchases.Count = initial
-	candidates, visitedCount := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: v.HashSKU(sku)}.Scan(v.Reader)
-	candidates = append(candidates, holds.ListActive(v.Reader, customer, v.HashSKU(sku))...)
-	for _, attempt := range candidates {
-		if purchases.Exceeds(limit) {
-			purchases.IsLowerBound = true
-			break
+// PurchaseQuery is one count of View.CountPurchases.
+type PurchaseQuery struct {
+	SKU      []byte
+	Interval schema.Interval
+	// The count stops once its sum exceeds Limit.
+	Limit int64
+	// Purchases has the initial sum, and then the result.
+	Purchases
+}
+
+// CountPurchases adds a customer's stored purchases to all queries, and reads each order at most once. The results are
+// invalid once isCancelled is set. cost is the time of a complete count, in reads of an order.
+func (v View) CountPurchases(customer []byte, queries []PurchaseQuery, isCancelled *atomic.Bool) (cost int) {
+	if isCancelled.Load() {
+		return 0
+	}
+	filters, commonFilter := make([]index.SKUFilter, len(queries)), ^index.SKUFilter(0)
+	for i := range queries {
+		filters[i] = v.HashSKU(queries[i].SKU)
+		commonFilter &= filters[i]
+	}
+	candidates, visitedCount := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: filters}.Scan(v.Reader)
+	candidates = append(candidates, holds.ListActive(v.Reader, customer, commonFilter)...)
+	var open map[string][]*PurchaseQuery
+	if len(candidates) > 0 {
+		open = make(map[string][]*PurchaseQuery, len(queries))
+		for i := range queries {
+			open[string(queries[i].SKU)] = append(open[string(queries[i].SKU)], &queries[i])
 		}
-		purchases.Count = purchases.Add(v.countUnrefundedUnits(schema.NewOrderID(customer, attempt), customer, sku, interval))
 	}
-	return purchases, len(candidates) + visitedCount/entriesPerRead
+	for i := 0; i < len(candidates) && len(open) > 0 && !isCancelled.Load(); i++ {
+		v.countUnrefundedUnits(schema.NewOrderID(customer, candidates[i]), customer, open, i == len(candidates)-1)
+	}
+	return len(candidates) + visitedCount/entriesPerRead
 }
 
-func (v View) countUnrefundedUnits(id schema.OrderID, customer, sku []byte, interval schema.Interval) int64 {
+// countUnrefundedUnits adds one order or hold to the queries in open, which is by SKU. Unless isLast, it then removes
+// those that exceed their limits.
+func (v View) countUnrefundedUnits(id schema.OrderID, customer []byte, open map[string][]*PurchaseQuery, isLast bool) {
 	encoded := v.getRecord(id)
-	quantity := sumQuantity(encoded, customer, sku, &schema.RefundStatus{})
-	if quantity == 0 {
-		return 0
+	if encoded == nil || !hasOpenLine(mustDecodeRecord(encoded).Request, customer, open) {
+		return
 	}
-	if record := mustDecodeRecord(encoded); !interval.Contains(record.GetPurchaseTime()) {
-		return 0
-	}
-	if status := index.GetRefundStatus(v.Reader, id); status.CountRefunds() > 0 {
-		return sumQuantity(v.getRecord(id), customer, sku, &status)
-	}
-	return quantity
-}
-
-// sumQuantity omits refunded units. It returns 0 for a nil record and for another customer's.
-func sumQuantity(record, customer, sku []byte, status *schema.RefundStatus) (quantity int64) {
-	if record == nil {
-		return 0
-	}
-	request, lineIndex := mustDecodeRecord(record).Request, 0
-	_, owner, _ := schema.PeekKey(request)
-	for line := range schema.PeekLines(request) {
-		if bytes.Equal(line.SKU, sku) && bytes.Equal(owner, customer) {
-			quantity += line.Quantity - status.GetRefundedQuantity(lineIndex, line.Quantity)
+	record := mustDecodeRecord(bytes.Clone(encoded)) // The next read invalidates encoded.
+	status, lineIndex := index.GetRefundStatus(v.Reader, id), 0
+	for line := range schema.PeekLines(record.Request) {
+		for _, query := range open[string(line.SKU)] {
+			if query.Interval.Contains(record.GetPurchaseTime()) {
+				query.Count = query.Add(line.Quantity - status.GetRefundedQuantity(lineIndex, line.Quantity))
+			}
 		}
 		lineIndex++
 	}
-	return quantity
+	if isLast {
+		return
+	}
+	for line := range schema.PeekLines(record.Request) {
+		if queries := open[string(line.SKU)]; !slices.ContainsFunc(queries, (*PurchaseQuery).isWithinLimit) {
+			for _, query := range queries {
+				query.IsLowerBound = true
+			}
+			delete(open, string(line.SKU))
+		}
+	}
+}
+
+func (q *PurchaseQuery) isWithinLimit() bool { return !q.Exceeds(q.Limit) }
+
+// hasOpenLine is false for another customer's request.
+func hasOpenLine(request, customer []byte, open map[string][]*PurchaseQuery) bool {
+	for line := range schema.PeekLines(request) {
+		if open[string(line.SKU)] != nil {
+			_, owner, _ := schema.PeekKey(request)
+			return bytes.Equal(owner, customer)
+		}
+	}
+	return false
 }

@@ -3,6 +3,7 @@ package orders
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -111,6 +112,12 @@ func TestReadOrderShowsItsRefund(t *testing.T) {
 	}
 }
 
+func countPurchases(view View, sku string, limit int64) (purchases Purchases, cost int) {
+	queries := []PurchaseQuery{{SKU: []byte(sku), Interval: schema.AllTime, Limit: limit}}
+	cost = view.CountPurchases([]byte("ann"), queries, new(atomic.Bool))
+	return queries[0].Purchases, cost
+}
+
 func TestPurchasesCountUnrefundedOrdersUpToTheLimit(t *testing.T) {
 	const orderCount = 10
 	table := newTestTable()
@@ -123,7 +130,7 @@ func TestPurchasesCountUnrefundedOrdersUpToTheLimit(t *testing.T) {
 		4 * orderCount: {Count: Count{}.Add(4 * orderCount)},
 		5:              {Count: Count{}.Add(8), IsLowerBound: true},
 	} {
-		if actual, _ := table.view.CountPurchases([]byte("ann"), []byte("a"), schema.AllTime, Count{}, limit); actual != expected {
+		if actual, _ := countPurchases(table.view, "a", limit); actual != expected {
 			t.Errorf("with the limit %d: expected %+v, got %+v", limit, expected, actual)
 		}
 	}
@@ -135,7 +142,7 @@ func TestPurchaseCountSkipsMostOrdersOfOtherSKUs(t *testing.T) {
 	for i := range orderCount {
 		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint(i), fmt.Sprint("sku", i)))
 	}
-	purchases, cost := table.view.CountPurchases([]byte("ann"), []byte("sku7"), schema.AllTime, Count{}, schema.MaxAmount)
+	purchases, cost := countPurchases(table.view, "sku7", schema.MaxAmount)
 	candidateCount := cost - orderCount/entriesPerRead
 	if purchases.Count != (Count{}).Add(2) || candidateCount < 1 || candidateCount > orderCount/20 {
 		t.Errorf("expected 2 units in 1 to %d candidates, got %+v in %d", orderCount/20, purchases, candidateCount)

@@ -6,7 +6,7 @@ package purchaselimit
 
 import (
 	"bytes"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -154,9 +154,6 @@ type countedLine struct {
 	countLimit int64
 	// proposedCount has the commits that are unapplied when the read starts, and laterCount those that are proposed during it.
 	proposedCount, laterCount orders.Count
-	// purchases and cost are the results of the read.
-	purchases orders.Purchases
-	cost      int
 }
 
 // purchaseCount is a read of one customer's orders. It can outlast its attempt, and then serves the retry through the cache.
@@ -170,6 +167,8 @@ type purchaseCount struct {
 	startedAt time.Time
 	// isAwaited means that a retry needs the result.
 	isAwaited, isFinished bool
+	// isCancelled stops the read, which may run in another goroutine.
+	isCancelled atomic.Bool
 }
 
 // listUncountedLines returns the limits that need the store, or else one that a cached count exceeds.
@@ -198,12 +197,13 @@ func (c *Counter) listUncountedLines(check *Check, limits []byte) (lines []count
 // startCount calls done unless the term ends or the count is cancelled first. exceeded may be nil.
 func (c *Counter) startCount(count *purchaseCount, done func(exceeded *lineLimit, isComplete bool)) {
 	c.running[string(count.customer)] = count
-	customer, results, hasher := count.customer, slices.Clone(count.lines), c.hasher
+	customer, results, hasher, cost := count.customer, make([]orders.PurchaseQuery, len(count.lines)), c.hasher, 0
 	c.host.StartRead(func(reader state.Reader) {
 		for i := range results {
-			line := &results[i]
-			line.purchases, line.cost = orders.View{Reader: reader, Hasher: hasher}.CountPurchases(customer, line.sku, line.interval, line.proposedCount, line.countLimit)
+			line := &count.lines[i] // Only its laterCount changes during the read.
+			results[i] = orders.PurchaseQuery{SKU: line.sku, Interval: line.interval, Limit: line.countLimit, Purchases: orders.Purchases{Count: line.proposedCount}}
 		}
+		cost = orders.View{Reader: reader, Hasher: hasher}.CountPurchases(customer, results, &count.isCancelled)
 	}, func(isComplete bool) {
 		if count.isFinished {
 			return
@@ -211,13 +211,13 @@ func (c *Counter) startCount(count *purchaseCount, done func(exceeded *lineLimit
 		c.finishCount(count)
 		var exceeded *lineLimit
 		for i := 0; i < len(results) && isComplete; i++ {
-			result := &results[i]
-			if exceeded == nil && result.purchases.Exceeds(result.maxEarlierCount) {
-				exceeded = &lineLimit{result.sku, result.interval, result.maxEarlierCount, result.purchases.Count}
+			line, purchases := &count.lines[i], results[i].Purchases
+			if exceeded == nil && purchases.Exceeds(line.maxEarlierCount) {
+				exceeded = &lineLimit{line.sku, line.interval, line.maxEarlierCount, purchases.Count}
 			}
-			if result.cost >= minCachedCost || count.isAwaited {
-				result.purchases.Count = result.purchases.AddCount(count.lines[i].laterCount)
-				c.cachePurchases(customer, &result.lineLimit, result.purchases)
+			if cost >= minCachedCost || count.isAwaited {
+				purchases.Count = purchases.AddCount(line.laterCount)
+				c.cachePurchases(customer, &line.lineLimit, purchases)
 			}
 		}
 		done(exceeded, isComplete)
@@ -237,6 +237,7 @@ func (c *Counter) CancelCount(cart *Cart, customer []byte) *twophase.Attempt {
 		return nil
 	}
 	c.finishCount(count)
+	count.isCancelled.Store(true)
 	return count.attempt
 }
 
