@@ -15,6 +15,35 @@ type FallibleReader interface {
 	TryRead(read func(Reader)) (isLost bool)
 }
 
+// DamageSkipper is a Reader of StartRead that can continue after damaged data.
+type DamageSkipper interface {
+	// ScanIntact is Scan without the damaged blocks. Unless isComplete, a visited row may have a later version in one of them.
+	ScanIntact(table Table, start []byte, visit func(key, value []byte) bool) (isComplete bool)
+	// ReadIfIntact calls read, which uses this Reader, and ends only that call at damaged data.
+	ReadIfIntact(read func()) (isComplete bool)
+}
+
+// SkipDamage returns the DamageSkipper of any Reader.
+func SkipDamage(reader Reader) DamageSkipper {
+	if skipper, canSkip := reader.(DamageSkipper); canSkip {
+		return skipper
+	}
+	return intactReader{reader}
+}
+
+// intactReader is for a Reader that never meets damaged data.
+type intactReader struct{ Reader }
+
+func (r intactReader) ScanIntact(table Table, start []byte, visit func(key, value []byte) bool) bool {
+	r.Scan(table, start, visit)
+	return true
+}
+
+func (intactReader) ReadIfIntact(read func()) bool {
+	read()
+	return true
+}
+
 // LaterRowStore is a Store that lets a follower pass rows that it cannot repair. Until the replica has applied
 // GetLaterRowIndex, it must neither save a checkpoint nor lead.
 type LaterRowStore interface {

@@ -14,6 +14,12 @@ const (
 	// A read that waits for the disk occupies a thread.
 	maxColdReadCount = 64
 	maxLongReadCount = 16
+	// After each sliceCost, which takes tens of milliseconds, a read waits for one of maxSlicedReadCount slots. Reads of any
+	// length and number then delay neither the shorter ones nor, for long, each other.
+	sliceCost          = 1 << 17
+	maxSlicedReadCount = 2
+	// bytesPerVisit of a value are copied and decoded in the time of one visited row.
+	bytesPerVisit = 128
 )
 
 var errTooLong = errors.New("the read is too long for the store's goroutine")
@@ -25,6 +31,7 @@ func (r abandoningReader) Get(table state.Table, key []byte) (value []byte, isFo
 	r.onWork(1)
 	value, isFound, err := r.get(table, key)
 	abandonOnError(err)
+	r.onWork(len(value) / bytesPerVisit)
 	return value, isFound
 }
 
@@ -122,6 +129,15 @@ func (s *Store) startBackgroundRead(slots chan struct{}, read func(state.Reader)
 		defer r.version.release()
 		slots <- struct{}{}
 		defer func() { <-slots }()
+		observeStep, costInSlice := r.onWork, 0
+		r.onWork = func(cost int) {
+			if costInSlice += cost; costInSlice > sliceCost {
+				<-slots
+				slots, costInSlice = s.directory.slicedReadSlots, 0
+				slots <- struct{}{}
+			}
+			observeStep(cost)
+		}
 		return runUntilAbandoned(func() { read(abandoningReader{r}) })
 	}, func(err error) {
 		for _, buffer := range buffers {

@@ -92,8 +92,8 @@ type Directory struct {
 	filterSize atomic.Int64
 	// reservedSize is the most that the running merges and migrations write.
 	reservedSize atomic.Int64
-	// coldReadSlots and longReadSlots are semaphores. They are separate so that lookups do not queue behind scans.
-	coldReadSlots, longReadSlots chan struct{}
+	// These are the semaphores of background reads. They are separate so that lookups do not queue behind scans.
+	coldReadSlots, longReadSlots, slicedReadSlots chan struct{}
 
 	storesMutex sync.Mutex
 	// stores is nil after Close.
@@ -147,6 +147,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 		handles:       sstable.NewHandleCache(fileSystem, cmp.Or(options.MaxOpenFileCount, math.MaxInt)),
 		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
 		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),
+		slicedReadSlots: make(chan struct{}, maxSlicedReadCount),
 	}
 	d.smallFiles = d.readSmallFiles()
 	err := d.checkIdentity()

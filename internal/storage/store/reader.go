@@ -34,6 +34,8 @@ type reader struct {
 	rows          mergingIterator
 	// key is a copy of the current call's key, which can refer to the previous call's result.
 	key []byte
+	// intactStarts has, during ScanIntact, the key at which each damaged file is readable again.
+	intactStarts map[*sstable.File][]byte
 }
 
 func (r *reader) copyKey(key []byte) []byte {
@@ -130,6 +132,9 @@ func (r *reader) visitRows(ranges rangeIndex, openRange func(*fileRange) error, 
 }
 
 func (r *reader) openRange(keys *fileRange, start []byte) error {
+	if intactStart := r.intactStarts[keys.file.File]; bytes.Compare(start, intactStart) < 0 {
+		start = intactStart
+	}
 	if bytes.Compare(keys.Last, start) < 0 {
 		return nil
 	}
