@@ -15,6 +15,8 @@ const (
 	demandTimeConstant = 2 * ClientTimeout
 	// minSurgePercent of the usual demand takes a threefold overload as long as overloadIntervalCount intervals.
 	minSurgePercent = 125
+	// maxDrainDuration is a gateway's timeout, after which the rest of a stall's backlog gets 503.
+	maxDrainDuration = 5 * time.Second
 )
 
 // overloadDetector tells the two causes of a queue apart. After a failover the queue shrinks, and its requests must wait.
@@ -37,6 +39,20 @@ type overloadDetector struct {
 	retriesEndAt time.Time
 	// busyAt is when a request last waited or was shed.
 	busyAt time.Time
+	// stallEndAt is zero unless a stall shorter than MaxStallDuration has ended since the queue was last short.
+	// drainedWork has completed since.
+	stallEndAt  time.Time
+	drainedWork Work
+}
+
+// isDraining reports whether the queue is the backlog of a stall, and the leader completes more than the usual demand.
+// The queue's length cannot show that, since its requests expire and return.
+func (d *overloadDetector) isDraining(now time.Time) bool {
+	elapsed := now.Sub(d.stallEndAt)
+	if d.stallEndAt.IsZero() || elapsed >= maxDrainDuration {
+		return false
+	}
+	return elapsed < ClientTimeout || d.drainedWork > Work(float64(d.usualDemand)*float64(elapsed)/float64(demandTimeConstant))
 }
 
 func (d *overloadDetector) isOverloaded(now time.Time) bool { return now.Before(d.overloadedUntil) }
@@ -70,10 +86,17 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	}
 	if elapsed >= ClientTimeout {
 		d.retriesEndAt = now.Add(2 * ClientTimeout)
+		if d.stallEndAt.IsZero() && elapsed < MaxStallDuration {
+			d.stallEndAt, d.drainedWork = now, 0
+		}
 	}
+	d.drainedWork += d.completedWork
 	d.demand.advance(now, demandTimeConstant)
 	if d.demand.add(d.arrivedWork); queuedWork <= minWindow {
 		d.usualDemand = d.demand.get()
+		if !now.Before(d.retriesEndAt) { // A paused leader's backlog reaches its queue only now.
+			d.stallEndAt = time.Time{}
+		}
 	}
 	isSurge := 100*d.demand.get() > minSurgePercent*d.usualDemand
 	if d.growingCount >= overloadIntervalCount && isSurge && !now.Before(d.retriesEndAt) && expectedWait > overloadFactor*queueTime {

@@ -31,12 +31,50 @@ const (
 	normalLatency = serviceTime / 4
 )
 
-// delays has what distinguishes the priorities. Each starts only as much as completes within its serviceTime, so as the
+// laneKind selects one of a leader's queues, which start their requests in this order.
+type laneKind uint8
+
+const (
+	readLane laneKind = iota
+	writeLane
+	// returnLane has the refunds and releases, and pageLane the customers' lists. They can cost a thousand times what their
+	// bytes show, so they must not wait in front of other shoppers.
+	returnLane
+	pageLane
+	bulkLane
+	laneCount
+)
+
+// laneTraits has what distinguishes the lanes. Each starts only as much as completes within its serviceTime, so as the
 // latency that they share rises, the one with the shorter time yields. queueTime is the wait under overload.
-var delays = [PriorityCount]struct{ serviceTime, queueTime time.Duration }{
-	Read:  {serviceTime, serviceTime},
-	Write: {serviceTime, serviceTime},
-	Bulk:  {2 * time.Millisecond, ClientTimeout},
+var laneTraits = [laneCount]struct {
+	serviceTime, queueTime time.Duration
+	// A request of a lane with hasHiddenWork starts with an estimate of it, which is at least minEstimate.
+	hasHiddenWork bool
+	minEstimate   Work
+	// shedCode is schema.Throttled where a gateway's limit would refuse the requests of another lane too.
+	shedCode schema.Code
+}{
+	readLane:   {serviceTime, serviceTime, true, 0, schema.Overloaded},
+	writeLane:  {serviceTime, serviceTime, false, 0, schema.Overloaded},
+	returnLane: {serviceTime, serviceTime, true, 1 << 10, schema.Throttled},
+	pageLane:   {serviceTime, serviceTime, true, 2 << 10, schema.Throttled},
+	bulkLane:   {2 * time.Millisecond, ClientTimeout, false, 0, schema.Overloaded},
+}
+
+// selectLane takes an encoded schema.Request that is not Urgent.
+func selectLane(priority Priority, request []byte) laneKind {
+	switch operation := schema.PeekOperation(request); {
+	case priority == Bulk:
+		return bulkLane
+	case operation == schema.Refund || operation == schema.ReleaseHold:
+		return returnLane
+	case priority != Read:
+		return writeLane
+	case schema.PeekLimit(request) > 0:
+		return pageLane
+	}
+	return readLane
 }
 
 // Work is the cost of requests: their encoded bytes, which follow the number of lines or rows, plus the constants below.
@@ -47,6 +85,10 @@ const (
 	requestWork Work = 64
 	// pageItemWork is counted for each item that a page can have.
 	pageItemWork Work = 16
+	// lineWork is a line's reservation and row at five replicas, which a short SKU's bytes would understate.
+	lineWork Work = 32
+	// maxRecordWork is about the size of the largest order.
+	maxRecordWork Work = 16 << 10
 	// MaxBatchWork is the largest Batch: 1,000 checkouts of about ten lines.
 	MaxBatchWork Work = 320 << 10
 )
@@ -55,6 +97,15 @@ const (
 func MeasureWork(request []byte) Work {
 	pageWork := min(pageItemWork*Work(min(schema.PeekLimit(request), schema.MaxPageSize)), maxStepWork) // schema.MaxPageBytes ends a larger page.
 	return requestWork + Work(len(request)) + pageWork
+}
+
+// MeasureCartWork returns the Work of returning the lines of an encoded checkout, hold or release.
+func MeasureCartWork(request []byte) Work {
+	work := Work(len(request))
+	for range schema.PeekLines(request) {
+		work += lineWork
+	}
+	return work
 }
 
 // Classify returns the Priority of a client's requests, given the first of them, their number and their sum of Work.

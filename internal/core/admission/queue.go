@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// maxQueuedWork bounds the memory of one priority's queue. It holds a failover at 250,000 checkouts per second.
+	// maxQueuedWork bounds the memory of one lane's queue. It holds a failover at 250,000 checkouts per second.
 	maxQueuedWork Work = 16 << 20
 	// maxStepWork is about a millisecond.
 	maxStepWork = minWindow / 2
 	// A request that has waited for maxTimelyWait starts only while no later one waits. Its client is about to give up,
 	// and serving such requests in order would make all that follow them as late.
 	maxTimelyWait = ClientTimeout - 2*serviceTime
-	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s and its backlog.
+	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s.
 	MaxStallDuration = 2500 * time.Millisecond
 )
 
@@ -29,14 +29,14 @@ type Queue[T any] struct {
 	Shed  func(request T, code schema.Code)
 	// DropIfExpired answers a request whose deadline has passed, and reports whether it did.
 	DropIfExpired func(now time.Time, request T) bool
-	lanes         [PriorityCount]lane[T]
+	lanes         [laneCount]lane[T]
 }
 
-// lane is the part of a Queue for one priority.
+// lane is the part of a Queue for one laneKind.
 type lane[T any] struct {
 	window   window
 	detector overloadDetector
-	// completed has the time constant of the priority's latency under overload.
+	// completed has the time constant of the lane's latency under overload.
 	completed   recentWork
 	pausedUntil time.Time
 	// overdue has the requests that have waited for maxTimelyWait, and timely the later ones.
@@ -55,7 +55,7 @@ type queuedItem[T any] struct {
 
 // Prefetch is a hint that a write is about to be added. encoded is its schema.Request.
 func (q *Queue[T]) Prefetch(encoded []byte) {
-	cpucache.PrefetchValue(q.lanes[Write].window.owners.getBucket(hashOwner(encoded)))
+	cpucache.PrefetchValue(q.lanes[writeLane].window.owners.getBucket(hashOwner(encoded)))
 }
 
 // Add queues or sheds an unexpired request. encoded is its schema.Request.
@@ -64,16 +64,14 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request
 		q.Start(now, request, Ticket{})
 		return
 	}
-	if priority == Batch {
-		priority = Write
-	}
-	l, work, owner := &q.lanes[priority], MeasureWork(encoded), hashOwner(encoded)
+	kind := selectLane(priority, encoded)
+	l, work, owner := &q.lanes[kind], MeasureWork(encoded), hashOwner(encoded)
 	switch {
 	case l.window.owners.isAtLimit(owner):
 		q.Shed(request, schema.Throttled)
 	case l.isFull(now):
 		l.detector.markOverloaded(now)
-		q.Shed(request, schema.Overloaded)
+		q.Shed(request, laneTraits[kind].shedCode)
 	default:
 		if l.queuedWork <= minWindow {
 			l.shortAt = now
@@ -95,27 +93,26 @@ func (l *lane[T]) isFull(now time.Time) bool {
 	return l.queuedWork+l.window.getStartedWork() >= min(limit, maxQueuedWork)
 }
 
-// Flush starts the requests for which there is room, in the order of priority. Its result is as for message.Actor.
+// Flush starts the requests for which there is room, in the order of the lanes. Its result is as for message.Actor.
 func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
-	stepWork := Work(0)
-	for _, priority := range [...]Priority{Read, Write, Bulk} {
-		l := &q.lanes[priority]
-		l.advance(now, priority)
+	for kind := range laneCount {
+		l, stepWork := &q.lanes[kind], Work(0) // With one step for all, a flood of reads would let no write start.
+		l.advance(now, kind)
 		for l.queuedWork > 0 && stepWork < maxStepWork {
-			if q.dropOldestIfLate(now, priority) {
+			if q.dropOldestIfLate(now, kind) {
 				continue // This is too cheap to end a step, and the window would stay empty until the last drop.
 			}
-			if !l.window.hasRoom() || now.Before(l.pausedUntil) {
+			if !l.window.hasRoom(l.window.getSize()) || now.Before(l.pausedUntil) {
 				break
 			}
-			stepWork += q.startNext(now, priority)
+			stepWork += q.startNext(now, kind)
 		}
-		l.detector.observeQueue(now, delays[priority].queueTime, l.queuedWork)
+		l.detector.observeQueue(now, laneTraits[kind].queueTime, l.queuedWork)
 		switch {
 		case l.queuedWork == 0:
 		case stepWork >= maxStepWork:
 			wakeAt = now
-		case l.window.hasRoom():
+		case l.window.hasRoom(l.window.getSize()):
 			wakeAt = message.GetEarlier(wakeAt, l.pausedUntil)
 		default:
 			wakeAt = message.GetEarlier(wakeAt, l.window.rotateAt)
@@ -124,32 +121,32 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	return wakeAt
 }
 
-func (l *lane[T]) advance(now time.Time, priority Priority) {
-	times := delays[priority]
+func (l *lane[T]) advance(now time.Time, kind laneKind) {
+	times := laneTraits[kind]
 	completedWork := l.window.advance(now, times.serviceTime)
 	l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
-	l.window.isOverloaded = l.detector.isOverloaded(now)
+	l.window.isOverloaded, l.window.hasReads = l.detector.isOverloaded(now), kind == readLane
 	l.completed.advance(now, times.queueTime*3/2)
 	l.completed.add(completedWork)
-	for priority != Bulk && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > maxTimelyWait {
+	for kind != bulkLane && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > maxTimelyWait {
 		l.overdue.push(l.timely.pop())
 	}
 }
 
-// dropOldestIfLate drops or sheds the oldest request of a priority if it has waited too long, and reports whether it did.
-func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
-	l := &q.lanes[priority]
+// dropOldestIfLate drops or sheds the oldest request of a lane if it has waited too long, and reports whether it did.
+func (q *Queue[T]) dropOldestIfLate(now time.Time, kind laneKind) bool {
+	l := &q.lanes[kind]
 	switch oldest := selectQueue(&l.overdue, &l.timely).peek(); {
 	case q.DropIfExpired(now, oldest.request):
 		// An outage counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
 		// that they have abandoned would be the first to start afterwards.
-		if l.queuedWork > minWindow && now.Sub(l.shortAt) >= MaxStallDuration {
+		if l.queuedWork > minWindow && now.Sub(l.shortAt) >= MaxStallDuration && !l.detector.isDraining(now) {
 			l.detector.markOverloaded(now)
 		}
 		l.dropOldest()
-	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > delays[priority].queueTime:
+	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > laneTraits[kind].queueTime:
 		l.detector.markOverloaded(now)
-		q.Shed(l.dropOldest(), schema.Overloaded)
+		q.Shed(l.dropOldest(), laneTraits[kind].shedCode)
 	default:
 		return false
 	}
@@ -157,32 +154,38 @@ func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
 }
 
 // startNext returns the work of the request that it starts.
-func (q *Queue[T]) startNext(now time.Time, priority Priority) Work {
-	l := &q.lanes[priority]
+func (q *Queue[T]) startNext(now time.Time, kind laneKind) Work {
+	l := &q.lanes[kind]
 	item := l.takeItem(selectQueue(&l.timely, &l.overdue))
 	if q.DropIfExpired(now, item.request) {
 		l.window.owners.remove(item.owner)
 		return 0
 	}
-	if priority == Bulk {
-		l.pausedUntil = now.Add(q.getBulkPause(item.work))
+	ticket := Ticket{work: int32(item.work), owner: item.owner}
+	if traits := &laneTraits[kind]; traits.hasHiddenWork {
+		ticket.hiddenWork, ticket.isEstimate = int32(max(l.window.meanHiddenWork, traits.minEstimate)), true
 	}
-	q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
-	return item.work
+	if kind == bulkLane {
+		l.pausedUntil = now.Add(q.getBulkPause(item.work))
+	} else if excess := Work(ticket.hiddenWork) - maxRecordWork; kind == pageLane && excess > 0 {
+		l.pausedUntil = now.Add(q.getBulkPause(excess)) // The window does not cover a page's transfer and rendering.
+	}
+	q.Start(now, item.request, l.window.issueTicket(ticket))
+	return ticket.getTotalWork()
 }
 
 // getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
 // even one bulk request at a time keeps a core busy on several nodes.
 func (q *Queue[T]) getBulkPause(work Work) time.Duration {
 	admittedWork, recentWork := Work(0), minCredit
-	for _, priority := range [...]Priority{Read, Write} {
-		l := &q.lanes[priority]
+	for _, kind := range [...]laneKind{readLane, writeLane} {
+		l := &q.lanes[kind]
 		admittedWork += l.queuedWork + l.window.getStartedWork()
 		recentWork += l.window.recent.get()
 	}
 	latency := serviceTime * time.Duration(admittedWork) / time.Duration(recentWork) // Little's law
 	excess := min(max(latency-normalLatency, 0), serviceTime)
-	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), delays[Bulk].queueTime)
+	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), laneTraits[bulkLane].queueTime)
 }
 
 func (l *lane[T]) dropOldest() T {
@@ -199,7 +202,13 @@ func (l *lane[T]) takeItem(items *fifo[queuedItem[T]]) queuedItem[T] {
 
 // HasOverdue reports whether later requests are passing earlier ones.
 func (q *Queue[T]) HasOverdue() bool {
-	return !q.lanes[Read].overdue.isEmpty() || !q.lanes[Write].overdue.isEmpty()
+	return q.lanes[readLane].isOvertaken(&q.lanes[pageLane]) || q.lanes[writeLane].isOvertaken(&q.lanes[returnLane])
+}
+
+// isOvertaken takes the other lane of the same Priority.
+func (l *lane[T]) isOvertaken(other *lane[T]) bool {
+	isOtherActive := other.window.getStartedWork() > 0 || other.window.recent.get() > 1
+	return !l.overdue.isEmpty() || other.queuedWork > 0 || l.queuedWork > 0 && isOtherActive
 }
 
 // All yields the waiting requests.

@@ -42,7 +42,9 @@ type Caller struct {
 }
 
 // NewInternalCaller returns the Caller of a request that a group makes itself. Its response is dropped.
-func NewInternalCaller() Caller { return Caller{isInternal: true} }
+func NewInternalCaller(ticket admission.Ticket) Caller {
+	return Caller{isInternal: true, ticket: ticket}
+}
 
 // gatewayShift is the position in a request ID of the gateway's index within its node.
 const gatewayShift = 60
@@ -74,6 +76,9 @@ func (c *Caller) Prefetch() { c.ticket.Prefetch() }
 
 // Suspend makes room for other requests while this one waits for a row or an unavailable group.
 func (c *Caller) Suspend() { c.ticket.Suspend() }
+
+// SetHiddenWork is that of admission.Ticket.
+func (c *Caller) SetHiddenWork(work admission.Work) { c.ticket.SetHiddenWork(work) }
 
 // Timestamp is a reading of one process's monotonic clock, in milliseconds.
 type Timestamp uint64
@@ -270,13 +275,13 @@ func (r *Responder) Flush(now time.Time) {
 
 // Respond queues a copy of response.
 func (r *Responder) Respond(caller Caller, response schema.Response) {
-	if caller.isInternal {
-		return
-	}
 	if response.Code == schema.Unavailable || response.Code == schema.Expired {
 		caller.ticket.Cancel()
 	} else {
-		caller.ticket.Finish()
+		caller.ticket.Finish(len(response.Body))
+	}
+	if caller.isInternal {
+		return
 	}
 	caller.recordStep(r.outbox.Recorder, trace.RequestAnswered)
 	payload := r.getPayload(caller.getAddress())

@@ -96,6 +96,23 @@ func TestStallOfTwoSecondsWithRetriesShedsNothing(t *testing.T) {
 	}
 }
 
+func TestStallOfTwoSecondsAtStandardRateShedsNothing(t *testing.T) {
+	for _, role := range []string{config.RoleOrder, config.RolePayment} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := Start(Options{Seed: *seed})
+			c.SetLoad(Load{Rate: standardRate, MaxAttemptCount: 6})
+			c.Run(time.Second)
+			c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(role)...)
+			stall := c.Run(2 * time.Second)
+			c.SetConditions(Conditions{}, c.SelectNodes(role)...)
+			stall.End = c.Run(time.Second).End
+			s := stall.Summarize()
+			expectSummary(t, "the stall and the next second", s, s.ShedCount == 0 && s.CommitRate >= 0.97*standardRate)
+		})
+	}
+}
+
 func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
 	t.Parallel()
 	c := Start(Options{Seed: *seed, CoreCount: 16, AccountCount: 50_000})

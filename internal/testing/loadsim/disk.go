@@ -128,7 +128,7 @@ func (s *store) chargeAccess(table state.Table, key []byte) {
 
 func (s *store) Get(table state.Table, key []byte) ([]byte, bool) {
 	s.chargeAccess(table, key)
-	if table == state.Events {
+	if table == state.Events || table == state.Holds {
 		return s.MemoryStore.Get(table, key)
 	}
 	return s.findValue(xxh3.HashSeed(key, uint64(table)))
@@ -138,7 +138,7 @@ func (s *store) Put(table state.Table, key, value []byte) {
 	s.chargeAccess(table, key)
 	switch {
 	case table == state.CustomerIndex || table == state.Charges: // The workload never reads them.
-	case table == state.Events:
+	case table == state.Events || table == state.Holds:
 		s.MemoryStore.Put(table, key, value)
 	case table.GetKind() == state.IndexKind:
 		hash := hashIndexKey(table, key)

@@ -60,6 +60,8 @@ type generator struct {
 	checkoutCount int
 	// lastCheckout is the request of the last answered checkout.
 	lastCheckout []byte
+	// largeRecords has the answers to the operations of the kind largeWrite.
+	largeRecords [][]byte
 	tunnel       tunnel
 	recorder     trace.Recorder
 
@@ -278,6 +280,9 @@ func (g *generator) receiveResponse(a *attempt) {
 		checkResponse(call)
 		if a.operation.kind == checkout {
 			g.lastCheckout = call.Request
+		}
+		if a.operation.kind == largeWrite {
+			g.largeRecords = append(g.largeRecords, call.Response.Body)
 		}
 		if !a.operation.kind.isStandard() {
 			g.bulkTimes = append(g.bulkTimes, g.now)

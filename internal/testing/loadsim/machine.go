@@ -45,6 +45,7 @@ type machine struct {
 type process struct {
 	*machine
 	engine  *core.Engine
+	stores  map[layout.GroupID]state.Store
 	drivers map[message.Port]*driver
 	scheduler
 	servers []*server
@@ -85,6 +86,7 @@ func (m *machine) startProcess() {
 	for _, group := range options.Layout.ListHostedGroups(m.ID) {
 		options.Stores[group.ID] = newStore(p)
 	}
+	p.stores = options.Stores
 	p.startScheduler()
 	engine, err := core.New(options)
 	if err != nil {

@@ -166,6 +166,6 @@ func (s *server) writeResponses() {
 
 // priorities is what the HTTP layer can tell from the head of a request.
 var priorities = [kindCount]admission.Priority{
-	checkout: admission.Write, duplicate: admission.Write, greedyCheckout: admission.Write, read: admission.Read,
+	checkout: admission.Write, duplicate: admission.Write, greedyCheckout: admission.Write, largeWrite: admission.Write, read: admission.Read,
 	creation: admission.Bulk, feedPage: admission.Bulk, largeBatch: admission.Bulk,
 }

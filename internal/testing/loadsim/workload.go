@@ -22,6 +22,8 @@ const (
 	feedPage
 	largeBatch
 	greedyCheckout
+	// largeWrite is a single checkout, hold, refund or release of many lines.
+	largeWrite
 	kindCount
 )
 

@@ -24,6 +24,8 @@ type observedStore struct {
 	isScanning bool
 	// isCold makes reads wait for the disk, and hasBadBlocks makes some fail.
 	isCold, hasBadBlocks bool
+	// LostRow, unless its Key is nil, is unreadable for StartRead.
+	LostRow LostRow
 	// ScannedRowCounts covers the scans of StartRead.
 	ScannedRowCounts [state.TableCount]int
 }

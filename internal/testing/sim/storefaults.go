@@ -34,6 +34,11 @@ func (s *observedStore) deferRead() bool {
 }
 
 func (s *observedStore) StartRead(read func(state.Reader), done func(isComplete bool)) {
+	if s.LostRow.Key != nil {
+		reader, isComplete := lossyReader{countingReader{s.MemoryStore, s}, s.LostRow}, false
+		s.MemoryStore.StartRead(func(state.Reader) { isComplete = reader.ReadIfIntact(func() { read(reader) }) }, func(bool) { done(isComplete) })
+		return
+	}
 	if !s.hasBadBlocks || s.process.DrawChance(50) {
 		s.MemoryStore.StartRead(func(reader state.Reader) { read(countingReader{reader, s}) }, done)
 		return

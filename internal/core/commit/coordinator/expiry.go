@@ -2,16 +2,15 @@ package coordinator
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
-	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -27,6 +26,8 @@ import (
 // A slower scan repeats those that have failed, and logs the time before which no hold is active, where the next leader starts.
 
 const (
+	// Windows and rates count expiries of typicalExpiryWork. A larger one counts as several.
+	typicalExpiryWork admission.Work = 160
 	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
 	// tenth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
 	minExpiryWindow, maxExpiryWindow = 384, 4096
@@ -35,13 +36,11 @@ const (
 	minExpiryRate, lateExpiryRate = 2000, 200_000
 	// maxExpiryCredit is the unused time that the pacing makes up for. It spans a long round.
 	maxExpiryCredit = 12 * time.Millisecond
-	// expiryPageSize amortizes the start of a read, which the store abandons and repeats in the background if it is long.
-	expiryPageSize     = 1024
-	maxExpiryScanCount = 20_000
 	// expiryInterval lets a steady stream of expiries share its reads.
-	expiryInterval = 10 * time.Millisecond
-	// expiryRetryInterval is also the age from which a running expiry is presumed to wait for a failed group, and delays no other.
+	expiryInterval      = 10 * time.Millisecond
 	expiryRetryInterval = 250 * time.Millisecond
+	// Damaged rows are read again after a tenth of the damage's age, and at least every maxDamageRetryInterval.
+	maxDamageRetryInterval = time.Minute
 	// maxExpiryDelay is what the API promises.
 	maxExpiryDelay = time.Second
 	noExpiry       = math.MaxInt64
@@ -60,6 +59,7 @@ type expirer struct {
 	needsRetry bool
 	// wasRetryLast makes the scans alternate while both have work.
 	wasRetryLast bool
+	damage       holdDamage
 
 	isReading       bool
 	readAt, retryAt time.Time
@@ -71,8 +71,8 @@ type expirer struct {
 	queuedFrom int64
 	// endedSinceRead has the holds that the running read, or queued, may wrongly have as active.
 	endedSinceRead map[schema.OrderID]bool
-	// running is in the order of their starts.
-	running []runningExpiry
+	// running has the work of each expiry until it ends, or waits for a row or a failed group.
+	running admission.Budget
 	// request is scratch space.
 	request schema.Request
 }
@@ -81,54 +81,16 @@ type retryScan struct {
 	next holds.Position
 	// endTime is exclusive. activeFrom is a lower bound of the expiry of every hold that is active or will be.
 	endTime, activeFrom int64
+	// isPartial means that it has started after damaged rows, and isDamaged that it has skipped some.
+	isPartial, isDamaged bool
 }
 
-type runningExpiry struct {
-	hold      schema.OrderID
-	startedAt time.Time
-}
-
-// expiryPage is one read of a scan.
-type expiryPage struct {
-	// releases has the encoded schema.ReleaseHold of each active hold, the first of which expires at firstActiveTime.
-	releases        [][]byte
-	firstActiveTime int64
-	// next is the first row that the read has not taken. Its ExpiresAt is noExpiry at the end of the table.
-	next    holds.Position
-	hasRows bool
-}
-
-func readExpiryPage(view orders.View, start holds.Position, endTime int64) expiryPage {
-	page, rowCount := expiryPage{firstActiveTime: noExpiry, next: holds.Position{ExpiresAt: noExpiry}}, 0
-	var ids []schema.HoldID
-	view.Scan(state.Holds, start.AppendKey(nil), func(key, value []byte) bool {
-		position := holds.ParseKey(key)
-		if position.ExpiresAt >= endTime || len(ids) == expiryPageSize || rowCount == maxExpiryScanCount {
-			page.next = position
-			return false
-		}
-		if rowCount++; holds.IsActive(value) {
-			ids, page.firstActiveTime = append(ids, position.ID), min(page.firstActiveTime, position.ExpiresAt)
-		}
-		return true
-	})
-	page.releases, page.hasRows = readReleases(view, ids), rowCount > 0
-	return page
-}
-
-func readReleases(view orders.View, ids []schema.HoldID) [][]byte {
-	const typicalReleaseSize = 80
-	releases, buffer := make([][]byte, len(ids)), make([]byte, 0, len(ids)*typicalReleaseSize)
-	var request schema.Request
-	for i, id := range ids {
-		record, _ := schema.DecodeRecord(view.GetHoldRecord(id)) // Both were decoded before they were stored.
-		_ = request.Decode(record.Request)
-		hold, start := schema.NewHoldView(&record, &request), len(buffer)
-		release := hold.NewRelease()
-		buffer = release.Append(buffer)
-		releases[i] = slices.Clip(buffer[start:])
-	}
-	return releases
+// holdDamage is the zero value unless the last repeated scan of all active holds has skipped rows. The logged time stays
+// before those rows, so that their holds expire after a repair.
+type holdDamage struct {
+	foundAt, retryAt time.Time
+	// activeFrom is retryScan.activeFrom for the intact rows. The repeated scans before retryAt start there.
+	activeFrom int64
 }
 
 // observeHoldCommit follows the apply of a hold or of its end.
@@ -161,24 +123,21 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	if min(e.dueAt, e.earliestNew) == noExpiry && !e.needsRetry && e.retry == nil && len(e.queued) == 0 || e.isReading || !l.mayExpireHolds() {
 		return time.Time{}
 	}
-	for len(e.running) > 0 && (l.orderLocks.holders[e.running[0].hold] == nil || now.Sub(e.running[0].startedAt) >= expiryRetryInterval) {
-		e.running = e.running[1:]
-	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
 	window, spacing := getExpiryLimits(groupTime - min(dueAt, e.queuedFrom, groupTime))
 	if earliest := now.Add(-maxExpiryCredit); e.startAt.Before(earliest) {
 		e.startAt = earliest
 	}
-	for ; len(e.queued) > 0 && len(e.running) < window && !e.startAt.After(now); e.queued = e.queued[1:] {
-		e.startAt = e.startAt.Add(spacing)
+	for ; len(e.queued) > 0 && e.running.HasRoom(now, window) && !e.startAt.After(now); e.queued = e.queued[1:] {
+		e.startAt = e.startAt.Add(spacing * time.Duration(measureExpiryWork(e.queued[0])) / time.Duration(typicalExpiryWork))
 		l.startExpiry(now, e.queued[0], e.endedSinceRead)
 	}
 	isRetryDue := e.retry != nil || e.needsRetry && !now.Before(e.retryAt)
 	switch {
-	case len(e.queued) > 0 && len(e.running) < window:
+	case len(e.queued) > 0 && e.running.HasRoom(now, window):
 		return e.startAt.Add(time.Millisecond)
 	case len(e.queued) > 0:
-		return e.running[0].startedAt.Add(expiryRetryInterval)
+		return message.GetEarlier(e.running.GetWakeTime(), now.Add(maxExpiryDelay/10)) // The window grows meanwhile.
 	case now.Before(e.readAt):
 		return e.readAt
 	case dueAt <= groupTime && (!isRetryDue || e.wasRetryLast):
@@ -197,16 +156,25 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	return now.Add(time.Millisecond) // The read may have finished already.
 }
 
-// getExpiryLimits returns the most running expiries, and the time between two starts.
-func getExpiryLimits(lateMilliseconds int64) (window int, spacing time.Duration) {
+// getExpiryLimits returns the most work of running expiries, and the time between two typical starts.
+func getExpiryLimits(lateMilliseconds int64) (window admission.Work, spacing time.Duration) {
 	lateness := float64(lateMilliseconds) / float64(maxExpiryDelay.Milliseconds())
-	return int(min(minExpiryWindow*(1+10*lateness), maxExpiryWindow)), time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
+	window = typicalExpiryWork * admission.Work(min(minExpiryWindow*(1+10*lateness), maxExpiryWindow))
+	return window, time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
+}
+
+func measureExpiryWork(release []byte) admission.Work {
+	return max(admission.MeasureCartWork(release), typicalExpiryWork)
 }
 
 // ExpectsBurst implements replication.BurstPredictor. The rate of expiries would otherwise rise slowly through the loads
 // at which a node's loops still share one thread and its rounds, which triples the latency of checkouts.
 func (c *Coordinator) ExpectsBurst() bool {
-	return c.leader != nil && len(c.leader.expirer.queued) >= minExpiryWindow && c.leader.mayExpireHolds()
+	if c.leader == nil || len(c.leader.expirer.queued) == 0 {
+		return false
+	}
+	queued := c.leader.expirer.queued
+	return admission.Work(len(queued))*measureExpiryWork(queued[0]) >= minExpiryWindow*typicalExpiryWork && c.leader.mayExpireHolds()
 }
 
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
@@ -239,7 +207,7 @@ func (l *leader) continueMainScan(endTime int64) {
 	}
 	e.dueAt, e.earliestNew = e.next.ExpiresAt, noExpiry
 	l.readExpiries(e.next, endTime, func(page *expiryPage) {
-		e.next, e.dueAt, e.needsRetry = page.next, page.next.ExpiresAt, e.needsRetry || page.hasRows && failpoint.Active != failpoint.SkipExpiryRetry
+		e.next, e.dueAt, e.needsRetry = page.next, page.next.ExpiresAt, e.needsRetry || (page.hasRows || page.isDamaged) && failpoint.Active != failpoint.SkipExpiryRetry
 		if e.dueAt >= endTime {
 			e.next, e.readAt = holds.Position{ExpiresAt: endTime}, l.now.Add(expiryInterval)
 		}
@@ -250,6 +218,9 @@ func (l *leader) continueRetryScan(now time.Time) {
 	e := &l.expirer
 	if e.retry == nil {
 		e.retry = &retryScan{next: holds.Position{ExpiresAt: max(l.holdsActiveFrom, e.activeFrom)}, endTime: e.next.ExpiresAt}
+		if e.retry.isPartial = now.Before(e.damage.retryAt); e.retry.isPartial {
+			e.retry.next.ExpiresAt = max(e.retry.next.ExpiresAt, e.damage.activeFrom)
+		}
 		// A hold that is not applied yet expires after its attempt's time.
 		e.retry.activeFrom, e.needsRetry = min(e.next.ExpiresAt, l.timestamps.IssueTimestamp(now)), false
 		if oldest := l.attempts.Find(l.attempts.GetFirstSequence()); oldest != nil {
@@ -258,14 +229,29 @@ func (l *leader) continueRetryScan(now time.Time) {
 	}
 	scan := e.retry
 	l.readExpiries(scan.next, scan.endTime, func(page *expiryPage) {
+		scan.isDamaged = scan.isDamaged || page.isDamaged
 		if scan.next, scan.activeFrom = page.next, min(scan.activeFrom, page.firstActiveTime); scan.next.ExpiresAt < scan.endTime {
 			return
 		}
 		e.retry, e.retryAt, e.needsRetry = nil, l.now.Add(expiryRetryInterval), e.needsRetry || scan.activeFrom < scan.endTime
-		if scan.activeFrom > l.holdsActiveFrom {
+		if scan.isPartial || scan.isDamaged {
+			e.damage.observeScan(l.now, scan)
+			e.needsRetry = true
+			return
+		}
+		if e.damage = (holdDamage{}); scan.activeFrom > l.holdsActiveFrom {
 			l.proposeHoldsEnded(scan.activeFrom)
 		}
 	})
+}
+
+func (d *holdDamage) observeScan(now time.Time, scan *retryScan) {
+	if d.activeFrom = scan.activeFrom; d.foundAt.IsZero() {
+		d.foundAt = now
+	}
+	if !scan.isPartial {
+		d.retryAt = now.Add(min(now.Sub(d.foundAt)/10, maxDamageRetryInterval))
+	}
 }
 
 // proposeHoldsEnded requires that activeFrom is not after the last issued timestamp.
@@ -298,7 +284,7 @@ func (l *leader) startExpiry(now time.Time, release []byte, ended map[schema.Ord
 		return
 	}
 	w := scheduler.Waiter{
-		Caller: rpc.NewInternalCaller(), Request: release,
+		Caller: rpc.NewInternalCaller(l.expirer.running.IssueTicket(now, measureExpiryWork(release))), Request: release,
 		Deadline: now.Add(scheduler.MaxCopyLifetime), ArrivalSequence: l.attempts.GetNextSequence(),
 	}
 	ownerHash := l.table.HashName(request.Owner)
@@ -309,7 +295,7 @@ func (l *leader) startExpiry(now time.Time, release []byte, ended map[schema.Ord
 	}
 	// The key of an active hold has no outcome, and its state is known, which saves the two reads of startKeyed.
 	t := l.addKeyedTransaction(now, &w, spec, request.Owner, ownerHash, keyHash)
-	t.Plan.Order, l.expirer.running = request.Order, append(l.expirer.running, runningExpiry{request.Order, now})
+	t.Plan.Order = request.Order
 	l.orderLocks.acquire(t)
 	l.planTransaction(now, t, request, activeHoldState)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
@@ -96,9 +97,19 @@ func (l *leader) lookUpSubject(w scheduler.Waiter, spec *operation.Spec, request
 		default:
 			spec.Resolve(&request, subject.Body)
 			w.Request = request.Append(nil)
+			w.Caller.SetHiddenWork(measureSubjectWork(w.Request, subject.Body))
 			l.startKeyed(l.now, &w, spec, &request, subject.Body)
 		}
 	})
+}
+
+// measureSubjectWork takes a resolved request. That of a release has its hold's lines.
+func measureSubjectWork(request, subject []byte) admission.Work {
+	if schema.PeekOperation(request) == schema.Refund {
+		order, _ := schema.DecodeOrderView(subject) // The read has just encoded it.
+		request = order.Record.Request
+	}
+	return admission.MeasureCartWork(request)
 }
 
 // lookUpOutcome replays the stored outcome of a new transaction's key, or else starts the transaction.

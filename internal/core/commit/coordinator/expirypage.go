@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+const (
+	// expiryPageSize amortizes the start of a read, which the store abandons and repeats in the background if it is long.
+	expiryPageSize     = 1024
+	maxExpiryPageBytes = 1 << 20
+	maxExpiryScanCount = 20_000
+)
+
+// expiryPage is one read of a scan.
+type expiryPage struct {
+	// releases has the encoded schema.ReleaseHold of each active hold, the first of which expires at firstActiveTime.
+	releases        [][]byte
+	firstActiveTime int64
+	// next is the first row that the read has not taken. Its ExpiresAt is noExpiry at the end of the table.
+	next holds.Position
+	// isDamaged means that it may have skipped active holds, whose rows are unreadable.
+	hasRows, isDamaged bool
+}
+
+func readExpiryPage(view orders.View, start holds.Position, endTime int64) expiryPage {
+	page, rowCount := expiryPage{firstActiveTime: noExpiry, next: holds.Position{ExpiresAt: noExpiry}}, 0
+	var positions []holds.Position
+	page.isDamaged = !state.SkipDamage(view.Reader).ScanIntact(state.Holds, start.AppendKey(nil), func(key, value []byte) bool {
+		position := holds.ParseKey(key)
+		if position.ExpiresAt >= endTime || len(positions) == expiryPageSize || rowCount == maxExpiryScanCount {
+			page.next = position
+			return false
+		}
+		if rowCount++; holds.IsActive(value) {
+			positions = append(positions, position)
+		}
+		return true
+	})
+	page.hasRows = rowCount > 0
+	page.readReleases(view, positions)
+	return page
+}
+
+// readReleases takes the holds that the scan has found active.
+func (p *expiryPage) readReleases(view orders.View, positions []holds.Position) {
+	var request schema.Request
+	var buffer []byte
+	skipper, mayBeStale, size := state.SkipDamage(view.Reader), p.isDamaged, 0
+	for _, position := range positions {
+		if size >= maxExpiryPageBytes {
+			p.next = position
+			return
+		}
+		isComplete := skipper.ReadIfIntact(func() {
+			if mayBeStale && holds.GetState(view.Reader, position).Status != schema.HoldActive { // This read fails if a damaged block can have its end.
+				return
+			}
+			record, _ := schema.DecodeRecord(view.GetHoldRecord(position.ID)) // Both were decoded before they were stored.
+			_ = request.Decode(record.Request)
+			hold := schema.NewHoldView(&record, &request)
+			release := hold.NewRelease()
+			buffer = release.Append(buffer[:0])
+			p.releases, size = append(p.releases, append([]byte(nil), buffer...)), size+len(buffer)
+			p.firstActiveTime = min(p.firstActiveTime, position.ExpiresAt)
+		})
+		p.isDamaged = p.isDamaged || !isComplete
+	}
+}
