@@ -65,7 +65,7 @@ type groupState struct {
 	// timelyAt is when a write was last answered within admission.ClientTimeout, or 0.
 	timelyAt instant
 	// availableAt is when its leader last executed a call that had already completed, or any while it reached all participants.
-	availableAt instant
+	availableAt, nextProbeAt instant
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
 	pathDelay time.Duration
 	// leaderResponseCount is the number of messages with responses from its presumed leader.

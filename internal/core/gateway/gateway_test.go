@@ -37,6 +37,8 @@ type queueModel struct {
 	latency   time.Duration
 	started   []startedRequest
 	isStarted map[uint64]bool
+	// lastProbe is the caller of the latest schema.Ping, which run does not answer.
+	lastProbe rpc.Caller
 	// duplicatesResponses delivers each of the leader's messages twice.
 	duplicatesResponses bool
 
@@ -62,6 +64,12 @@ func newQueueModel() *queueModel {
 		}),
 	})
 	m.server = rpc.NewServer(&l.Groups[0], m.responder, func(now time.Time, request rpc.Request) {
+		if schema.PeekOperation(request.Body) == schema.Ping {
+			if !request.Caller.IsResent {
+				m.lastProbe = request.Caller
+			}
+			return
+		}
 		if m.isStarted[request.Caller.ID] {
 			m.resendCount++
 			request.Caller.Discard()

@@ -54,13 +54,9 @@ type latePeriod struct {
 	minLatency time.Duration
 }
 
-// observeAbandonedAnswer takes a response from an order group that has no pending call.
-func (g *Gateway) observeAbandonedAnswer(leader layout.NodeID, id uint64, code schema.Code) {
-	startedAt, isFound := g.abandonedWrites.remove(id)
-	if !isFound {
-		return
-	}
-	period, latency := g.latePeriods[leader], g.now-startedAt
+// observeLateWrite takes the first response to an abandoned write.
+func (g *Gateway) observeLateWrite(leader layout.NodeID, latency time.Duration, code schema.Code) {
+	period := g.latePeriods[leader]
 	switch code {
 	case schema.Expired:
 		period.minLatency = 0

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -13,19 +14,19 @@ func TestLateAnswersToProbesShedNoCheckoutOfStall(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 1, 100)
 	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
-	probes, pings := map[int]*Submission{}, map[int]startedRequest{}
+	probes, pings := map[int]*Submission{}, map[int]rpc.Caller{}
 	for millisecond := range 2000 {
 		if millisecond%100 == 0 {
 			probes[millisecond] = &Submission{Calls: []Call{{Request: ping}}, Timeout: DefaultTimeout, IsUrgent: true, OnDone: func() {}}
 			m.gateway.Receive(m.now, message.Message{Event: []*Submission{probes[millisecond]}})
 			m.run(time.Millisecond, 0, 0)
-			pings[millisecond] = m.started[len(m.started)-1]
+			pings[millisecond] = m.lastProbe
 		}
 		if probe := probes[millisecond-250]; probe != nil {
 			probe.IsCancelled.Store(true)
 		}
-		if started, exists := pings[millisecond*2/3-200]; exists {
-			m.responder.RespondCode(started.caller, schema.OK)
+		if caller, exists := pings[millisecond*2/3-200]; exists {
+			m.responder.RespondCode(caller, schema.OK)
 		}
 		if m.run(time.Millisecond, 1, 0); m.countsByCode[schema.Overloaded] > 0 {
 			t.Fatalf("a checkout was shed %d ms after the start of the stall", millisecond)

@@ -15,6 +15,8 @@ const (
 	outageMemory      = 2 * DefaultTimeout
 	// outageProbeInterval leaves a probe time to fail within outageMemory.
 	outageProbeInterval = outageMemory - DefaultTimeout - time.Second
+	// groupProbeInterval lets two probes end before a stall becomes an outage.
+	groupProbeInterval = time.Second
 )
 
 // stall is the last period in which calls of a flow waited in vain, while no answer came late. They waited for an
@@ -26,18 +28,38 @@ type stall struct {
 	confirmedAt, probedAt instant
 }
 
+// observeLateResponse takes one that has no pending call.
 func (g *Gateway) observeLateResponse(from message.Port, id uint64, code schema.Code) {
 	group, isReplica := g.findGroup(from)
-	if isReplica && g.isOrderGroup(group) {
-		g.observeAbandonedAnswer(g.GetLeader(group), id, code)
+	startedAt, isWrite := g.abandonedWrites.remove(id)
+	isOrderGroup := isReplica && g.isOrderGroup(group)
+	if isWrite && isOrderGroup {
+		g.observeLateWrite(g.GetLeader(group), g.now-startedAt, code)
 	}
 	switch {
 	case code != schema.OK:
-	case isReplica:
+	case isReplica && (isWrite || !isOrderGroup): // An order group answers reads and probes without its participants.
 		g.groups[group].availableAt = g.now
-	default:
+	case isWrite:
 		g.lateRelayedSuccessAt = g.now
 	}
+}
+
+// probeGroup takes a waiting item of a batch. If no other write has been answered since, only a probe can tell an item
+// that waits for a row from an outage.
+func (g *Gateway) probeGroup(p *pendingCall) {
+	group := g.groups[p.group]
+	if g.now-p.startedAt < outageItemTimeout || g.wasAvailable(p, p.startedAt) || g.now < group.nextProbeAt || group.isRetired {
+		return
+	}
+	group.nextProbeAt = g.now + groupProbeInterval
+	probe := &Submission{Calls: []Call{{Group: p.group, Request: (&schema.Request{Operation: schema.Ping}).Append(nil)}}, Timeout: groupProbeInterval}
+	probe.OnDone = func() {
+		if response := probe.Calls[0].Response; response.Code == schema.OK && len(response.Body) == 0 { // The body lists unreachable participants.
+			group.availableAt = g.now
+		}
+	}
+	g.startCalls(probe, admission.Urgent)
 }
 
 func (g *Gateway) wasAvailable(p *pendingCall, since instant) bool {

@@ -10,7 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const healthyGroup, stalledGroup = 0, 1
@@ -31,6 +30,8 @@ type twoGroupModel struct {
 	stalledGroupDelay time.Duration
 	inFlight          []delayedMessage
 	isStalled         bool
+	// probeResponse, unless it is nil, answers each schema.Ping, also while isStalled.
+	probeResponse *schema.Response
 }
 
 func newTwoGroupModel() *twoGroupModel {
@@ -52,7 +53,10 @@ func newTwoGroupModel() *twoGroupModel {
 		group := &l.Groups[i]
 		m.responders[i] = rpc.NewResponder(message.Outbox{Self: message.Address{Node: group.Members[0], Port: message.GetGroupPort(group.ID)}, Sender: sender})
 		m.servers[i] = rpc.NewServer(group, m.responders[i], func(_ time.Time, request rpc.Request) {
-			if i == healthyGroup || !m.isStalled {
+			if m.probeResponse != nil && schema.PeekOperation(request.Body) == schema.Ping {
+				m.responders[i].Respond(request.Caller, *m.probeResponse)
+				m.responders[i].Respond(request.Caller, *m.probeResponse) // A leader answers each copy.
+			} else if i == healthyGroup || !m.isStalled {
 				m.responders[i].RespondCode(request.Caller, schema.OK)
 			}
 		})
@@ -202,20 +206,21 @@ func TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable(t *testin
 	}
 }
 
-// The gateway gets no other answer from the group.
-func TestOneLongWaitShortensLaterBatchesAsExpected(t *testing.T) {
-	m := newTwoGroupModel()
-	m.servers[stalledGroup].SetReachesParticipants(true)
-	m.submit(emptyCheckout, healthyGroup, stalledGroup)
-	m.run(3 * time.Second)
-	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
-	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
-	m.run(500 * time.Millisecond)
-	code := batch.Calls[1].Response.Code
-	if code != schema.Unavailable && code != schema.OK {
-		t.Fatalf("the slow item has the code %v", code)
+// The gateway has no other write for the group.
+func TestOneLongWaitShortensLaterBatches(t *testing.T) {
+	for unreachableGroups, expectedCode := range map[string]schema.Code{"": schema.OK, "\x02": schema.Unavailable} {
+		m := newTwoGroupModel()
+		m.servers[stalledGroup].SetReachesParticipants(unreachableGroups == "")
+		m.probeResponse = &schema.Response{Body: []byte(unreachableGroups)}
+		m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(3 * time.Second)
+		m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
+		batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(500 * time.Millisecond)
+		if code := batch.Calls[1].Response.Code; code != expectedCode {
+			t.Errorf("with the unreachable groups %q, the slow item has the code %v, expected %v", unreachableGroups, code, expectedCode)
+		}
 	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "the slow item has timed out")
 }
 
 func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {

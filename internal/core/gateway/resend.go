@@ -158,6 +158,9 @@ func (g *Gateway) resendCall(id uint64, p *pendingCall) {
 func (g *Gateway) observeWait(p *pendingCall) {
 	if f := g.getFlow(p); f.sweptAt != g.now {
 		f.sweptAt = g.now
+		if p.priority == admission.Batch {
+			g.probeGroup(p)
+		}
 		if g.now-p.startedAt >= admission.MaxStallDuration {
 			g.observeFailure(p)
 		}
