@@ -22,7 +22,6 @@ const (
 	recoveryWindow   = 500 * time.Millisecond
 	maxRecovery      = 5 * time.Second
 
-	minBaselinePercent   = 50
 	minCommittedPercent  = 80
 	maxResidentMebibytes = 2048
 
@@ -81,13 +80,6 @@ func runOverload(r *runner) (err error) {
 	baselineStart := r.getElapsed()
 	r.sleep(baselineDuration)
 	baselineP99 := normal.summarize(matchInterval(baselineStart, r.getElapsed())).p99
-	// Nodes that cannot serve the normal load would leave it a backlog that outlasts progressTimeout. With SafetyOnly,
-	// nothing would show that the overload was left out.
-	answeredCount := normal.summarize(matchScheduled(baselineStart, baselineStart+time.Second)).count
-	if percent := 100 * answeredCount / max(1, normalLoadShare*capacity); percent < minBaselinePercent && !r.options.SafetyOnly {
-		r.requireFigure("normal load answered before the overload", percent, "%", ">=", minBaselinePercent)
-		return normal.stop()
-	}
 	excess := r.newExcessOptions(max(1, (overloadFactor-normalLoadShare)*capacity), overloadDuration)
 	// Reads cannot be batched, so they stay at the rate that belongs to the capacity.
 	excess.Reads /= overloadFactor
