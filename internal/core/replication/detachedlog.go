@@ -98,10 +98,10 @@ func (d *detachedLog) getCommittedBaseTerm() uint64 {
 }
 
 // commitDetachedBase takes the commit of base from member's detached log, which continues in nextTerm. No other disk
-// may have stored that commit, and no leader is elected while the recovery waits for that log. base.Term may be 0.
+// may have stored that commit, and no leader is elected while the recovery waits for that log. nextTerm and base.Term are 0 if unknown.
 func (g *raftGroup) commitDetachedBase(member int, base HistoryPoint, nextTerm uint64) {
 	l, baseIndex := &g.log, base.Index
-	if nextTerm == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.state.Commit {
+	if nextTerm == 0 && base.Term == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.state.Commit {
 		return
 	}
 	// An entry of the same leader at either index shows that the logs agree up to baseIndex.

@@ -72,45 +72,6 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	})
 }
 
-// findUnprovenStart returns the position before the term of p, if the log has p and that term has no history ID up to there.
-// Two histories can then have p after different entries (journal/bugs/recovery/repeated-term-before-its-id.md).
-func (l *memoryLog) findUnprovenStart(p raftlog.Position) (start raftlog.Position, isUnproven bool) {
-	if !l.contains(p) {
-		return p, false
-	}
-	for start = p; start.Term == p.Term; start.Term, _ = l.Term(start.Index) { // That index is within the log.
-		if start.Index == l.base.Index {
-			return p, false
-		}
-		if data := l.entries[start.Index-l.base.Index-1].Data; len(data) > 0 && !isFence(data) {
-			return p, false
-		}
-		start.Index--
-	}
-	return start, true
-}
-
-// rejectUnprovenAppend makes a later leader resend such a term, so that detectDivergence and Raft compare its entries.
-func (g *raftGroup) rejectUnprovenAppend(m *pb.Message) bool {
-	// The resent entries can take several appends.
-	if m.GetLogTerm() == m.GetTerm() || !g.acknowledged.IsBefore(raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}) {
-		return false
-	}
-	start, isUnproven := g.log.findUnprovenStart(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
-	if isUnproven {
-		g.routeRaftMessage(&pb.Message{
-			Type: pb.MsgAppResp.Enum(), To: m.From, Term: m.Term, Index: m.Index, Reject: new(true), RejectHint: &start.Index, LogTerm: &start.Term,
-		})
-	}
-	return isUnproven
-}
-
-func (g *raftGroup) observeOwnAcknowledgement(m *pb.Message) {
-	if position := (raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}); !m.GetReject() && g.acknowledged.IsBefore(position) {
-		g.acknowledged = position
-	}
-}
-
 func (g *raftGroup) stopDivergedReplica() {
 	g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.state.Commit)
 	g.startRecovery()

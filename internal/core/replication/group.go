@@ -42,8 +42,8 @@ type raftGroup struct {
 	// role, leaderID and leaderTerm are as of the last Ready.
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
-	// acknowledged has the latest term in which this process has accepted an append, and the highest index that it has acknowledged then.
-	acknowledged raftlog.Position
+	// unidentifiedTerm is a term that this replica has won, until its first entry has got a history ID. It is otherwise 0.
+	unidentifiedTerm uint64
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
 	deliveredIndex         uint64
 	lastTickDeliveredIndex uint64
@@ -156,7 +156,7 @@ func (g *raftGroup) stopRaft() {
 		g.announcer.SetLeader(g.host.tickAt, g.leaderTerm, -1)
 	}
 	g.nodeEpoch++
-	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
+	g.node, g.role, g.leaderID, g.unidentifiedTerm = nil, raft.StateFollower, raft.None, 0
 }
 
 // restartRaft ends a leadership.
@@ -170,7 +170,11 @@ func (g *raftGroup) step(m *pb.Message) {
 	if g.host.Outbox.Recorder.IsActive() && m.GetType() == pb.MsgAppResp && !m.GetReject() {
 		g.recordStep(trace.EntryAcknowledged, g.Members[m.GetFrom()-1], m.GetIndex())
 	}
+	wasCandidate := m.GetType() == pb.MsgVoteResp && !g.isLeaderInTerm(m.GetTerm())
 	_ = g.node.Step(m)
+	if wasCandidate && g.isLeaderInTerm(m.GetTerm()) {
+		g.unidentifiedTerm = m.GetTerm()
+	}
 }
 
 func (g *raftGroup) recordStep(kind trace.Kind, peer layout.NodeID, index uint64) {

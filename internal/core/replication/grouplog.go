@@ -98,7 +98,7 @@ func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Ent
 
 func (g *raftGroup) appendToLog(m *pb.Message) {
 	stored := &g.log.state
-	record := raftlog.Record{Entries: appendEntries(nil, m.Entries)}
+	var record raftlog.Record
 	mustWrite := len(m.Entries) > 0
 	if m.Term != nil {
 		mustWrite = mustWrite || m.GetTerm() != stored.Term || m.GetVote() != stored.Vote
@@ -112,8 +112,12 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 		record.IsReset, record.ResetIndex, mustWrite = true, metadata.GetIndex(), true
 	}
 	for _, entry := range m.Entries {
+		if entry.GetTerm() == g.unidentifiedTerm && len(entry.Data) == 0 {
+			g.startHistory(entry)
+		}
 		g.log.appendEntry(entry)
 	}
+	record.Entries, g.unidentifiedTerm = appendEntries(nil, m.Entries), 0
 	if len(m.Entries) > 0 {
 		g.recordStep(trace.EntryAppended, 0, g.log.getLast().Index)
 	}

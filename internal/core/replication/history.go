@@ -6,14 +6,16 @@ import (
 	"fmt"
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/model/command"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // A group that returns to older disks repeats its terms, so Raft would take the entries of a disk from the abandoned
-// history for its own. Each leader's first command therefore replaces a replicated random ID, and names the previous one.
+// history for its own. Each leader's first entry therefore replaces a replicated random ID, and names the previous one.
+// Two logs with the same ID at an index are thus equal up to it. Leaders of earlier releases changed the ID in a later entry.
 // Each fence repeats the current ID. A replica that has neither ID of a command has diverged, and stops before it can serve.
 
 const (
@@ -32,15 +34,11 @@ func encodeHistoryEntry(previousID, nextID uint64) []byte {
 
 func isHistoryEntry(data []byte) bool { return bytes.HasPrefix(data, historyEntryPrefix) }
 
-func isFence(data []byte) bool {
-	ids, hasPrefix := bytes.CutPrefix(data, historyEntryPrefix)
-	return hasPrefix && bytes.Equal(ids[:historyIDSize], ids[historyIDSize:])
-}
-
-// startHistory bypasses the Proposer, so it starts no round, for which the requests after a failover would have to wait.
-func (r *Replica) startHistory() {
-	data := encodeHistoryEntry(r.getLastPoint().ID, r.Random.Uint64())
-	r.Outbox.Post(message.ReplicationPort, proposal{r.Group.ID, r.electedTerm, data})
+// startHistory fills the empty entry with which raft starts a leadership. Raft shares first with this Host, and has
+// neither stored nor sent it yet.
+func (g *raftGroup) startHistory(first *pb.Entry) {
+	previousID, _ := g.findHistoryID(first.GetIndex() - 1) // The ID is known from the checkpoint on.
+	first.Data = encodeHistoryEntry(previousID, g.host.Random.Uint64())
 }
 
 func (g *raftGroup) encodeFence() []byte {

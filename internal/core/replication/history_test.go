@@ -19,14 +19,13 @@ func commitEntryData(r *Replica, data []byte) {
 func TestHistoryEntriesConfirmNoRead(t *testing.T) {
 	f, r := newProposerFixture(), newTestReplica(t, new(recordingMachine), state.NewMemoryStore())
 	r.Outbox, r.electedTerm = f.outbox, 1
-	commitEntryData(r, nil)
+	commitEntryData(r, encodeHistoryEntry(0, 1))
 	f.Proposer = r.proposer
 	f.startRead("read")
 	f.startRound(testStart, false)
-	commitEntryData(r, f.posted[0].data)
 	commitEntryData(r, (&raftGroup{replica: r}).encodeFence())
 	f.requireReadResults(t)
-	commitEntryData(r, f.posted[1].data)
+	commitEntryData(r, f.posted[0].data)
 	f.requireReadResults(t, "read true")
 }
 

@@ -168,8 +168,11 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 	case message.Raft:
 		raftMessage, campaignID := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self))
 		if raftMessage != nil {
-			if raftMessage.GetType() == pb.MsgPreVote {
-				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
+			// With an outdated last position, two pre-candidates would yield to each other. And a new leader's append must be
+			// compared with the entries that raft has just accepted from its predecessor.
+			isNewLeader := raftMessage.GetType() == pb.MsgApp && (raftMessage.GetTerm() != g.leaderTerm || raftMessage.GetFrom() != g.leaderID)
+			if raftMessage.GetType() == pb.MsgPreVote || isNewLeader {
+				g.processReady(now)
 			}
 			g.receiveRaftMessage(raftMessage, campaignID)
 		}

@@ -56,7 +56,7 @@ type History struct{ replica *Replica }
 // GetLeadership returns the point that only histories with the current leadership have, once it is applied.
 func (h History) GetLeadership() (point HistoryPoint, isApplied bool) {
 	point = h.replica.getLastPoint()
-	return point, point.Index > h.replica.leadingIndex
+	return point, point.Term == h.replica.electedTerm
 }
 
 // GetAppliedPoint returns the last applied entry. isApplied is that of GetLeadership.

@@ -88,8 +88,6 @@ type Replica struct {
 	// chain and peerPositions are replicated; see history.go and History.
 	chain         atomic.Pointer[historyChain]
 	peerPositions map[layout.GroupID]HistoryPoint
-	// leadingIndex is the first entry of electedTerm.
-	leadingIndex uint64
 
 	unsavedBytes       int
 	checkpointAt       time.Time
@@ -290,8 +288,6 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	case entry.Term != r.electedTerm || r.hasLaterRows():
 	case r.proposer == nil:
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
-		r.leadingIndex = entry.Index
-		r.startHistory()
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
 	case !isHistoryEntry(entry.Data):

@@ -44,6 +44,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
 	disk := &g.peers[member].disk
 	disk.last, disk.hasGivenUpTail = last, g.isGivenUpTail(last)
+	g.observeLogEnd(member, raftlog.Position{Term: last.Term, Index: last.Index})
 	g.storePendingEpoch(member)
 	g.sendReport(member, nonce)
 	if nonce != 0 && g.isLeader() && !g.hasConflict(member) && !g.set.hasKnownLoss() && !g.hasMissedTail(member) {

@@ -72,6 +72,14 @@ func (g *raftGroup) tickCatchingUp() {
 	}
 }
 
+// observeLogEnd requests a new target if the member that has reported the current one has lost it, as an unsynced entry.
+func (g *raftGroup) observeLogEnd(member int, last raftlog.Position) {
+	v := &g.verification
+	if report := v.round.reports[member]; g.state == recovery.CatchingUp && report != nil && report.Last == v.targetPosition && last.IsBefore(report.Last) {
+		g.startRecovery()
+	}
+}
+
 // admitDuringRecovery reports whether raft may process m.
 func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 	if g.state == recovery.Verified {

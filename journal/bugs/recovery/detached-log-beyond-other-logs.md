@@ -23,6 +23,8 @@ so two histories can have the same ID and term at different entries.
 
 **Cost.** One more field in a checkpoint request.
 
-**Limit.** The group still waits if the detached log starts so early in a term that no other member has applied that leader's ID.
-Seed 1110020737 later waited too: two detached logs started after entry 52, a third disk was empty, and an intact member had acknowledged that entry without storing its commit.
-Presumably a detached log without entries has no leader to compare. It stays open as `TestThreeLostStoresWaitForUnknownCommitAsExpected`.
+**Logs without entries.** Seed 1110020737 later waited too: two detached logs started after entry 52, a third disk was empty, and an intact member had acknowledged that entry without storing its commit.
+The member ignored a request without a first entry's term, although the request also has the term and the ID of the committed start. It now compares those.
+`TestDetachedLogWithoutEntriesProvesCommitOfItsStart` fails without that.
+
+**Limit.** The group still waits if the other logs end before the detached log's commit index, and no other member has applied the ID of its first entry's leader.

@@ -8,9 +8,7 @@
 They request a new one after 80 ticks of the failure detector's clock, whose tick follows the last two log writes, up to 1 s. Their disks had just stalled for 0.4 s,
 and a member that waits for its target writes nothing, so that measurement never ended.
 
-**Open.** Neither fix was tried, because both change the timeouts that let [uniformly slow disks](../../decisions/replication/failure-detector.md) elect a leader, and this was found after the last change.
+**Fix.** A member requests a new target as soon as the member that reported the current one names an earlier end of its log, which it does when it starts its own recovery.
+No timeout has changed. Letting a write's duration expire was not tried, because [uniformly slow disks](../../decisions/replication/failure-detector.md) need that measurement.
 
-- Let a write's duration expire, or repeat an empty write while the clock is slow.
-- Request the target again when the member that reported it has a new incarnation.
-
-**Test.** `TestLostTargetAfterDiskStallDelaysRecoveryAsExpected` (an expected failure).
+**Test.** `TestLostTargetIsRequestedAgainAtOnce`. On 67b5aa4f with only this change and that for [detached logs without entries](detached-log-beyond-other-logs.md), the seed passes.

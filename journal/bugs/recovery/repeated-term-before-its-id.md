@@ -33,3 +33,5 @@ The check is skipped for a leader of the repeated term itself, for entries that 
 A hint below the leader's log costs an unneeded snapshot. All these are from reading the code, and no run has shown one.
 
 **Tests.** `TestRepeatedTermDoesNotHideMissingEntries`, whose four cases fail without the fix, and `TestRejectionUndoesOnlyAcknowledgementsOfEarlierTerms`.
+
+**Replaced.** A tester showed one of these limits on real processes, and [a leader's first entry now has its ID](repeated-term-first-entry.md).

@@ -12,9 +12,9 @@ import (
 
 // rebootDuringUnstoredReturn gives up two members, and reboots the group while they return. The last member's disk is full
 // and never stores the decision, so only the other logs show it. earlierCopy precedes the return.
-func rebootDuringUnstoredReturn(s *sim.Scenario) (earlierCopy sim.GroupCopy) {
+func rebootDuringUnstoredReturn(s *sim.Scenario) (members []*sim.Node, earlierCopy sim.GroupCopy) {
 	s.ExecuteCheckouts("before", 1)
-	members := s.ListMembers(sim.OrderGroup)
+	members = s.ListMembers(sim.OrderGroup)
 	namedMembers := members[2:4]
 	for _, n := range namedMembers {
 		n.StopProcess(true)
@@ -28,7 +28,7 @@ func rebootDuringUnstoredReturn(s *sim.Scenario) (earlierCopy sim.GroupCopy) {
 	s.RunFor(time.Second)
 	s.RestartNodes(true, members...)
 	s.RunFor(10 * time.Second)
-	return earlierCopy
+	return members, earlierCopy
 }
 
 func TestFullDiskBlocksReturnOfNamedMembersAsExpected(t *testing.T) {
@@ -48,8 +48,7 @@ func TestFullDiskBlocksReturnOfNamedMembersAsExpected(t *testing.T) {
 
 func TestReturnAfterUnstoredDecisionIsNotForgotten(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		earlierCopy := rebootDuringUnstoredReturn(s)
-		members := s.ListMembers(sim.OrderGroup)
+		members, earlierCopy := rebootDuringUnstoredReturn(s)
 		oldMembers, fullMember := members[:2], members[4]
 		delayed := s.Send(s.NewCheckout("delayed", 1))
 		s.RunFor(5 * time.Second)

@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// Two leaders of term 3 have an entry at index 4: one its first, after a command, and the other a fence.
+func TestLeadersOfOneTermDifferFromTheirFirstEntries(t *testing.T) {
+	for _, name := range []string{"same term", "later term", "compacted start", "forwarded"} {
+		t.Run(name, func(t *testing.T) {
+			leader := startMember(t, 0, state.Checkpoint{}, newStoredLog(appendCommands(commonEntries, 1), 0, 2))
+			other := startMember(t, 1, state.Checkpoint{}, newStoredLog(commonEntries, 0, 2))
+			leader.winElection()
+			other.winElection()
+			other.offerFence(0, 1)
+			other.flushEvents()
+			entries, shared := appendEntries(nil, other.log.entries), raftlog.Position{Term: 3, Index: 4}
+			if leader.log.getLast() != shared || other.log.getLast() != shared {
+				t.Fatalf("the logs end at %v and %v, expected %v", leader.log.getLast(), other.log.getLast(), shared)
+			}
+			follower := startMember(t, 1, state.Checkpoint{}, newStoredLog(entries, 0, 2))
+			leader.log.appendEntry(newEntry(shared.Term, shared.Index+1, codec.AppendBytes(nil, []byte("command"))))
+			m := &pb.Message{Type: pb.MsgApp.Enum(), Term: new(shared.Term), LogTerm: &shared.Term, Index: &shared.Index, Entries: leader.log.entries[shared.Index:]}
+			switch name {
+			case "compacted start":
+				follower = startMember(t, 1, newCheckpoint(t, entries[:3]), newStoredLog(entries, 3, 3))
+				*m.Term++
+			case "later term":
+				*m.Term++
+			}
+			if leader.sent = nil; name == "forwarded" {
+				_ = follower.node.Campaign()
+				leader.forwardEntries(&pb.Message{From: new(getRaftID(1)), LogTerm: m.LogTerm, Index: m.Index})
+			} else {
+				leader.sendPayload(1, leader.encodeWithHistory(m))
+			}
+			leader.deliverMessages(follower)
+			if last := follower.log.getLast(); last != shared || (follower.role == raft.StatePreCandidate) == follower.replica.IsDiverged() {
+				t.Fatalf("the follower's log ends at %v, and IsDiverged is %t; expected it to refuse the entry after %v", last, follower.replica.IsDiverged(), shared)
+			}
+		})
+	}
+}
+
+// A leader of an earlier release can answer each rejection below an acknowledged index with the same append.
+func TestFollowerAcceptsAppendAfterFirstEntryOfEarlierRelease(t *testing.T) {
+	entries := append(slices.Clone(commonEntries), raftlog.Entry{Index: 3, Term: 3})
+	leader, follower := startMember(t, 0, state.Checkpoint{}, newStoredLog(entries, 0, 2)), startMember(t, 1, state.Checkpoint{}, newStoredLog(entries, 0, 2))
+	leader.winElection()
+	leader.deliverMessages(follower)
+	if actual, expected := follower.log.getLast(), leader.log.getLast(); actual != expected {
+		t.Fatalf("the follower's log ends at %v, expected %v", actual, expected)
+	}
+}

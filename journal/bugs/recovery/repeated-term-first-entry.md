@@ -1,0 +1,34 @@
+# N118, N162: two leaders of one term passed the log-matching check
+
+**Found by** an independent tester (a model), on real processes. Reading had suggested it (U1).
+
+**Symptom.** Three members rebooted onto copies from before an election that had committed nothing, so its term got a second leader. The first leader's disk returned,
+kept its own entry in place of a committed one, and later led. It sold at a replaced price or missed a deposit, while `status` and `audit` passed.
+
+**Cause.** A leader changed the history ID only after its first entry had committed. Until then, two leaders of a term wrote equal entries, at different indexes.
+[The earlier fix](repeated-term-before-its-id.md) made a follower reject an append after such an entry. It had exceptions for a leader of the same term, a compacted start of the term, and forwarding by an earlier build.
+Its rejections also kept a restarted follower from ever catching up from a leader of 7cddca29 (N162).
+
+**Fix.** The Host fills Raft's empty first entry with the history command, before it stores or sends that entry. Every entry of a term then follows an ID that only its leader has,
+and the comparison of IDs in each append is exact. The rejection is gone, and so is the leader's second entry.
+
+Two more ways around the comparison were found by reading:
+
+- Raft could hold a previous leader's entries that the Host had not seen yet. The Host now takes them before the first append of another leader.
+- Raft keeps a log that has a snapshot's term and index. The check of snapshots (N120) compares the ID too.
+
+| Rejected | Why |
+|---|---|
+| A fourth version of the rejection | A leader of the same term cannot resend a compacted start. |
+| Keeping the rejection for the entries of earlier releases | It keeps N162. Withholding the acknowledgement of such entries instead could fill the catch-up window for good. |
+| A cluster version for the new entry | 67b5aa4f applies and compares this command at any index, so a mixed group has the protection too. |
+
+**Limit.** Entries that are already stored cannot be told apart. If both leaders of a repeated term ran an earlier release, and their disks meet only after the upgrade,
+this build compares their IDs and data, but no longer asks for the start of that term again.
+
+**Cost.** None in messages or formats. An election logs one entry fewer. A disk whose only difference is the uncommitted first entry of a repeated term now stays out until it is erased.
+
+**Tests.** `TestLeadersOfOneTermDifferFromTheirFirstEntries` (same term, later term, compacted start, forwarded) and `TestFollowerAcceptsAppendAfterFirstEntryOfEarlierRelease` fail on 67b5aa4f.
+
+The changed timing exposed two tests that depended on a seed. `TestReturnAfterUnstoredDecisionIsNotForgotten` drew its members' order twice, and freed the full disk only by chance.
+The faults of two expected failures moved, so their causes were fixed: [a lost target](lost-target-after-stall.md) and [detached logs without entries](detached-log-beyond-other-logs.md).
