@@ -49,7 +49,9 @@ type failedTransfer struct {
 }
 
 func (n *node) newHostedStore(group *layout.Group, groupStore *store.Store) *hostedStore {
-	return &hostedStore{Store: groupStore, node: n, group: group, failedTransfers: make(chan failedTransfer)}
+	s := &hostedStore{Store: groupStore, node: n, group: group, failedTransfers: make(chan failedTransfer)}
+	s.SetHistory(func() store.History { return s.getReplica() })
+	return s
 }
 
 // startStoreMonitors needs the engine and the transport.

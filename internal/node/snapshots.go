@@ -73,7 +73,7 @@ func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, str
 }
 
 func (s *hostedStore) deliverSnapshot(event replication.SnapshotReceived) {
-	if replica := s.getReplica(); event.Snapshot.GetIndex() > replica.GetAppliedIndex() && !replica.IsContradictedBy(event.Snapshot) {
+	if replica := s.getReplica(); event.Snapshot.GetIndex() > replica.GetAppliedIndex() && replica.CheckSnapshot(event) == nil {
 		s.ReplaceIfBlocked(event.Snapshot)
 	}
 	s.node.router.post(message.GetGroupPort(s.group.ID), event)
@@ -88,6 +88,11 @@ func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.Snapsh
 		if err == nil {
 			event.Snapshot, err = s.transferSlot.runTransfer(pullSnapshot, event.LeaderTerm, stream, s.ReadSnapshot)
 			_ = stream.Close() // The snapshot marks its own end.
+		}
+		if err == nil {
+			if err = s.getReplica().CheckSnapshot(event); err != nil {
+				event.Snapshot.Discard()
+			}
 		}
 		if err == nil {
 			s.node.Logger.Info("fetched a snapshot from another member", "group", s.group.Name, "index", event.Snapshot.GetIndex())

@@ -92,5 +92,9 @@ func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error
 	case index <= header.AppliedIndex:
 		return fmt.Errorf("%w: index %d, expected more than %d", store.ErrCheckpointTooOld, index, header.AppliedIndex)
 	}
+	// A receiver that lags cannot tell whether the snapshot continues its group's history, or an abandoned one.
+	if err := s.getReplica().CheckLeader(); err != nil {
+		return err
+	}
 	return s.WriteSnapshot(context.Background(), stream)
 }

@@ -10,7 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// maxChainLength bounds a checkpoint's historyChain, which grows by two points, or about 30 bytes, per election.
+// maxChainLength bounds the historyChain of a reconciled group, which grows by two points, or about 30 bytes, per election.
 const maxChainLength = 8192
 
 // HistoryPoint says that a group's history has ID as of the committed entry at Index, whose Term is 0 if unknown.
@@ -33,18 +33,26 @@ func ReadHistoryPoint(reader *codec.Reader) HistoryPoint {
 }
 
 // historyChain has, in ascending order, the points from which each ID and term holds. The ID alone would not do, because a
-// leader changes it only some entries into its term.
+// leader of an earlier release changes it only some entries into its term.
 type historyChain []HistoryPoint
 
 func (c historyChain) countUpTo(index uint64) int {
 	return sort.Search(len(c), func(i int) bool { return c[i].Index > index })
 }
 
-func (c historyChain) findID(index uint64) (id uint64, isKnown bool) {
-	if count := c.countUpTo(index); count > 0 {
-		return c[count-1].ID, true
+// findPoint returns the point of the entry at index, with the ID and the term 0 if the chain starts after it.
+func (c historyChain) findPoint(index uint64) (point HistoryPoint, isKnown bool) {
+	count := c.countUpTo(index)
+	if count > 0 {
+		point = c[count-1]
 	}
-	return 0, false
+	point.Index = index
+	return point, count > 0
+}
+
+func (c historyChain) findID(index uint64) (id uint64, isKnown bool) {
+	point, isKnown := c.findPoint(index)
+	return point.ID, isKnown
 }
 
 // ProvesPoint is ContainsPoint, but false for a point that is older than the chain.

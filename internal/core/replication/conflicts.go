@@ -27,6 +27,8 @@ func (g *raftGroup) getCommittedPoint() HistoryPoint {
 func (g *raftGroup) contradicts(point HistoryPoint) bool {
 	own, isInLog := g.log.getEnds().committed, g.log.contains(raftlog.Position{Term: point.Term, Index: point.Index})
 	switch {
+	case g.detached.chain.contradicts(point, g.log.state.Commit):
+		return true
 	case point.Index < g.log.base.Index:
 		return point.Term > g.log.base.Term || g.replica.getChain().contradicts(point, g.log.base.Index)
 	case point.Term != 0 && !isInLog:

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // detachedLog is a stored log that starts after the store's checkpoint, because the store is damaged or old, or because
@@ -23,6 +24,8 @@ type detachedLog struct {
 	minCheckpointIndex uint64
 	// baseHistoryID is the history ID as of stored.BaseIndex, if that entry is committed.
 	baseHistoryID uint64
+	// chain has the known IDs of stored, without terms.
+	chain historyChain
 	// source is the member that is asked until sourceExpiryTick.
 	source, sourceExpiryTick int
 	hasSourceAccepted        bool
@@ -45,6 +48,7 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.Index, "log_base_index", stored.BaseIndex)
 	g.state = recovery.Detached
 	g.detached = detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
+	g.detached.chain = buildDetachedChain(stored, g.detached.baseHistoryID)
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.State.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++
@@ -54,7 +58,8 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 func findBaseHistoryID(stored raftlog.GroupLog) uint64 {
 	for _, entry := range stored.Entries {
 		if entry.Index <= stored.State.Commit && isHistoryEntry(entry.Data) {
-			return byteOrder.Uint64(entry.Data[len(historyEntryPrefix):]) // The previous ID.
+			previousID, _ := decodeHistoryEntry(entry.Data)
+			return previousID
 		}
 	}
 	return stored.State.HistoryID
@@ -63,7 +68,7 @@ func findBaseHistoryID(stored raftlog.GroupLog) uint64 {
 func (g *raftGroup) tickDetachedLog() {
 	d := &g.detached
 	switch {
-	case g.state != recovery.Detached:
+	case g.state != recovery.Detached || g.replica.isDiverged.Load():
 	case g.log.checkpoint.Index >= d.minCheckpointIndex:
 		g.logger.Info("a checkpoint has closed the gap before the log", "checkpoint_index", g.log.checkpoint.Index)
 		stored := d.stored
@@ -75,9 +80,13 @@ func (g *raftGroup) tickDetachedLog() {
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
 		// A gap raises the term without an election. Only a later leader's entry shows that this log has given up writes.
-		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.state.Term)
-		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
-			d.minCheckpointIndex, g.log.state.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm, d.getCommittedBaseTerm()))
+		last := g.getDetachedTail().Last
+		payload := newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.state.Term,
+			d.getTermAfterCommittedBase(), d.baseHistoryID, cmp.Or(last.Term, g.log.state.Term), d.getCommittedBaseTerm())
+		if id, isKnown := d.chain.findID(last.Index); isKnown && g.host.Outbox.VersionGate.Allows(version.Second) {
+			payload = HistoryPoint{last.Index, id, last.Term}.Append(payload)
+		}
+		g.sendToMember(d.source, payload)
 	}
 }
 
@@ -131,14 +140,20 @@ func (g *raftGroup) hasAppliedLeadership(historyID, term uint64) bool {
 func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	minIndex, term, nextTerm, baseHistoryID, logTerm := reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	base := HistoryPoint{Index: minIndex, ID: baseHistoryID, Term: reader.ReadUint()}
+	p := &g.peers[member]
+	if p.disk.last = (HistoryPoint{}); reader.HasMore() {
+		p.disk.last = ReadHistoryPoint(reader)
+	}
 	if reader.Err() != nil {
 		return
 	}
 	g.commitDetachedBase(member, base, nextTerm)
-	p, last := &g.peers[member], g.log.getLast()
+	last := g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
 	case g.replica.IsDiverged() || recovery.HasTermGap(last.Term, logTerm):
+	// As with a fence, old disks must not replace entries that may be acknowledged.
+	case g.hasMissedTail(member) || g.set.hasKnownLoss() && g.lacksEntry(p.disk.last):
 	case g.log.checkpoint.Index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})
@@ -160,7 +175,10 @@ func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 	}
 	switch {
 	case member != d.source:
-	case isObsolete: // A leader lacks the first entry, so none of the entries is committed.
+	case isObsolete && minIndex <= g.log.state.Commit: // A leader lacks a committed entry.
+		g.replica.isDiverged.Store(true)
+	case isObsolete: // A leader lacks the first entry, so its history has committed none of the entries.
+		g.saveLogFiles()
 		g.discardDetachedLog()
 	case isSending:
 		d.hasSourceAccepted, d.sourceExpiryTick = true, g.host.tickCount+snapshotRetryTicks/2
@@ -177,7 +195,11 @@ func (g *raftGroup) discardDetachedLog() {
 	g.startRecovery()
 }
 
-func (d *detachedLog) getWait() recovery.Wait {
+func (g *raftGroup) getDetachedWait() recovery.Wait {
+	if _, conflicts := g.listConflicts(); conflicts.IsQuorum() || g.replica.isDiverged.Load() {
+		return recovery.Wait{Reason: recovery.DivergedHistory}
+	}
+	d := &g.detached
 	wait := recovery.Wait{Reason: recovery.Checkpoint, Position: raftlog.Position{Index: d.minCheckpointIndex}}
 	if d.hasSourceAccepted {
 		wait.Reason = recovery.CheckpointTransfer

@@ -29,9 +29,9 @@ func (e logEnds) isContradictedByFence(fence raftlog.Position) bool {
 		fence.Term == e.last.Term && fence.Index <= e.last.Index
 }
 
-// tickDivergence stops the Raft node of a Replica that has found a divergence.
+// tickDivergence stops the Raft node of a Replica that has found a divergence. A detached log has none, and keeps its stored state.
 func (g *raftGroup) tickDivergence() {
-	if g.replica.isDiverged.Load() && g.state != recovery.Diverged {
+	if g.replica.isDiverged.Load() && g.state != recovery.Diverged && g.state != recovery.Detached {
 		g.stopDivergedReplica()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/testing/golden"
 )
 
@@ -82,6 +83,10 @@ func TestFormatsAreFrozen(t *testing.T) {
 	g.peers[1].isSendingSnapshot = true
 	g.answerCheckpointRequest(1, &reader)
 	recorder.AddPayload(values, "CheckpointReply")
+	detached := newGoldenGroup(t, recorder, true)
+	detached.host.Outbox.VersionGate.Activate(version.Second)
+	detached.tickDetachedLog()
+	recorder.AddPayload(values, "CheckpointRequest with the last point")
 	g.announcer.SetLeader(time.Time{}, 11, 3)
 	g.announcer.AnswerQuery(time.Time{}, message.Address{})
 	recorder.AddPayload(values, "LeaderHint")

@@ -55,7 +55,10 @@ func (g *raftGroup) alignLogWithCheckpoint() {
 	if l.checkpoint.Term > l.state.Term {
 		l.state.Term, l.state.Vote = l.checkpoint.Term, 0
 	}
-	if !l.contains(l.checkpoint) {
+	switch hasOtherEntry := g.hasOtherEntryAtCheckpoint(); {
+	case hasOtherEntry && l.checkpoint.Index <= l.state.Commit && l.state.Commit <= l.getLast().Index:
+		g.replica.isDiverged.Store(true) // The log and the store have committed different histories, so neither replaces the other.
+	case hasOtherEntry || !l.contains(l.checkpoint):
 		l.reset(l.checkpoint)
 		l.state.Commit = l.checkpoint.Index
 		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.Index})

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
-	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // A group that returns to older disks repeats its terms, so Raft would take the entries of a disk from the abandoned
@@ -33,6 +33,12 @@ func encodeHistoryEntry(previousID, nextID uint64) []byte {
 }
 
 func isHistoryEntry(data []byte) bool { return bytes.HasPrefix(data, historyEntryPrefix) }
+
+// decodeHistoryEntry takes data for which isHistoryEntry holds.
+func decodeHistoryEntry(data []byte) (previousID, nextID uint64) {
+	ids := data[len(historyEntryPrefix):]
+	return byteOrder.Uint64(ids), byteOrder.Uint64(ids[historyIDSize:])
+}
 
 // startHistory fills the empty entry with which raft starts a leadership. Raft shares first with this Host, and has
 // neither stored nor sent it yet.
@@ -66,9 +72,16 @@ func (r *Replica) getLastPoint() HistoryPoint {
 	return chain[len(chain)-1]
 }
 
+// extendChain forgets no point that a peer may name. Each peer has matched in the reconciled term, so its position is from
+// about then or later, and a position before the chain counts as contained.
 func (r *Replica) extendChain(point HistoryPoint) {
 	chain := r.getChain()
-	chain = append(chain[max(len(chain)+1-maxChainLength, 0):], point)
+	removedCount := len(chain) + 1 - maxChainLength
+	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler && removedCount > 0 {
+		term := reconciler.GetReconciliationState().ReconciledTerm
+		removedCount = min(removedCount, sort.Search(len(chain), func(i int) bool { return chain[i].Term >= term })-maxChainLength/2)
+	}
+	chain = append(chain[max(removedCount, 0):], point)
 	r.chain.Store(&chain)
 }
 
@@ -86,17 +99,3 @@ func (r *Replica) applyHistory(entry raftlog.Entry, encoded []byte) bool {
 
 // IsDiverged reports whether the replica's state may be from another history than its group's. Any goroutine may call it.
 func (r *Replica) IsDiverged() bool { return r.isDiverged.Load() || r.isContested.Load() }
-
-// IsContradictedBy reports whether snapshot has another history than this replica has committed, or one that has given up
-// the end of its log. Any goroutine may call it.
-func (r *Replica) IsContradictedBy(snapshot state.Snapshot) bool {
-	isContradicted, givesUpTail := r.compareSnapshot(snapshot)
-	return isContradicted || givesUpTail
-}
-
-func (r *Replica) compareSnapshot(snapshot state.Snapshot) (isContradicted, givesUpTail bool) {
-	chain := decodeMetadata(snapshot.GetIndex(), snapshot.GetMetadata()).chain
-	r.statusMutex.Lock()
-	defer r.statusMutex.Unlock()
-	return chain.contradicts(r.committedPoint, snapshot.GetIndex()), chain.givesUpTail(r.lastPosition)
-}

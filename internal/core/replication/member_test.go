@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // memberFixture is one member's Host and Replica, whose log writes complete at once.
@@ -39,7 +40,8 @@ func startMember(t *testing.T, member int, checkpoint state.Checkpoint, stored r
 	f.store.SaveCheckpoint(checkpoint)
 	f.store.CompleteCheckpoint()
 	l := layout.New([]layout.Group{{Kind: layout.Payment, State: layout.ActiveGroup, Members: [layout.ReplicaCount]layout.NodeID{0, 1, 2, 3, 4}}}, 0)
-	outbox := message.Outbox{Self: message.Address{Node: layout.NodeID(member), Port: message.ReplicationPort}, Sender: f}
+	outbox := message.Outbox{Self: message.Address{Node: layout.NodeID(member), Port: message.ReplicationPort}, Sender: f, VersionGate: new(version.Gate)}
+	outbox.VersionGate.Activate(version.Supported.Max)
 	h := NewHost(HostOptions{
 		Layout: l, Outbox: outbox, Random: rand.New(rand.NewPCG(1, uint64(member))), Logger: slog.New(slog.DiscardHandler),
 		FormatNodes: func([]layout.NodeID) string { return "" }, RetainedLogBytes: 1 << 20,
@@ -117,7 +119,7 @@ func newStoredLog(entries []raftlog.Entry, baseIndex, commit uint64) raftlog.Gro
 	stored.State.IsVerified, stored.State.CommitTerm = true, entries[commit-1].Term
 	for _, entry := range entries[:commit] {
 		if isHistoryEntry(entry.Data) {
-			stored.State.HistoryID = byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])
+			_, stored.State.HistoryID = decodeHistoryEntry(entry.Data)
 		}
 	}
 	return stored

@@ -95,7 +95,8 @@ func (l *memoryLog) countBytes(after, last uint64) int {
 func (l *memoryLog) appendEntry(entry *pb.Entry) {
 	l.chain = l.chain[:l.chain.countUpTo(entry.GetIndex()-1)]
 	if isHistoryEntry(entry.Data) {
-		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:]), entry.GetTerm()})
+		_, id := decodeHistoryEntry(entry.Data)
+		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), id, entry.GetTerm()})
 	}
 	keptCount := entry.GetIndex() - l.base.Index - 1
 	offset := l.baseOffset + l.countBytes(l.base.Index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes

@@ -41,11 +41,8 @@ func (h *ReplayedHistory) Proves(point HistoryPoint) bool {
 }
 
 // FindPoint returns the point of the entry at index, with the ID and the term 0 if Chain starts after it.
-func (h *ReplayedHistory) FindPoint(index uint64) (point HistoryPoint) {
-	if count := historyChain(h.Chain).countUpTo(index); count > 0 {
-		point = h.Chain[count-1]
-	}
-	point.Index = index
+func (h *ReplayedHistory) FindPoint(index uint64) HistoryPoint {
+	point, _ := historyChain(h.Chain).findPoint(index)
 	return point
 }
 

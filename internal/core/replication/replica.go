@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -108,11 +109,9 @@ type Replica struct {
 	inDoubtSince time.Time
 	// recoveryProblems are those of the Host. status has those of machine.
 	recoveryProblems []control.Problem
-	// committedPoint and lastPosition are those of the Host's log, as of its last tick.
-	committedPoint  HistoryPoint
-	isHeardByLeader atomic.Bool
-	avoidedMembers  atomic.Uint32
-	lastPosition    raftlog.Position
+	logHistory       logHistory
+	isHeardByLeader  atomic.Bool
+	avoidedMembers   atomic.Uint32
 }
 
 // NewReplica returns a replica at the store's checkpoint.
@@ -131,8 +130,10 @@ func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) 
 func (r *Replica) adoptCheckpoint() {
 	r.applied, r.unsavedBytes, r.isRestored = r.getDurableCheckpoint().position, 0, false
 	metadata := decodeMetadata(r.applied.Index, r.Store.GetCheckpoint().Metadata)
+	r.statusMutex.Lock()                  // compareHistory needs both values of one history.
 	r.appliedIndex.Store(r.applied.Index) // hasOtherEntries needs this before the chain.
 	r.chain.Store(&metadata.chain)
+	r.statusMutex.Unlock()
 	r.peerPositions = metadata.peerPositions
 }
 
@@ -338,9 +339,9 @@ func (r *Replica) installSnapshots() {
 	for len(r.snapshots) > 0 {
 		event := r.snapshots[0]
 		snapshot := raftlog.Position{Term: event.Snapshot.GetTerm(), Index: event.Snapshot.GetIndex()}
-		switch {
-		case !r.isInstalling && (r.isDiverged.Load() || r.IsContradictedBy(event.Snapshot)):
-			if _, givesUpTail := r.compareSnapshot(event.Snapshot); givesUpTail { // Unlike a conflict, no trailer shows this.
+		switch err := r.CheckSnapshot(event); {
+		case !r.isInstalling && (r.isDiverged.Load() || err != nil):
+			if errors.Is(err, errGivenUpTail) { // Unlike a conflict, no trailer shows this.
 				r.isDiverged.Store(true)
 			}
 			event.Snapshot.Discard()

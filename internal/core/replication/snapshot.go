@@ -103,6 +103,11 @@ func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
 		}
 	// Raft acknowledges a snapshot below its commit index without comparing the terms.
 	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.Term, Index: &event.snapshot.Index}):
+	// Raft would keep the entries of another leader of the snapshot's term.
+	case isDurable && g.log.contains(event.snapshot) && g.hasOtherEntryAtCheckpoint():
+		g.stopRaft()
+		g.alignLogWithCheckpoint()
+		g.scheduleRaftStart()
 	case isDurable || event.position.Index > event.snapshot.Index:
 		g.step(&pb.Message{
 			Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),

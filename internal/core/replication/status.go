@@ -50,7 +50,7 @@ func (g *raftGroup) publishStatus() {
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.status.VoteObstacle, r.recoveryProblems = string(wait.Reason), g.findVoteObstacle(), problems
 	r.status.LeaderCommitIndex, r.status.RelayedMembers = g.election.leaderCommit, g.listMemberNames(g.findRelayedMembers())
-	r.committedPoint, r.lastPosition = g.getCommittedPoint(), g.log.getLast()
+	r.logHistory.update(g)
 	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit
 }
 

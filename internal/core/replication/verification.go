@@ -141,7 +141,7 @@ func (g *raftGroup) finishRecovery() {
 func (g *raftGroup) getRecoveryWait() recovery.Wait {
 	switch g.state {
 	case recovery.Detached:
-		return g.detached.getWait()
+		return g.getDetachedWait()
 	case recovery.AwaitingTarget:
 		return g.evaluateReports().Wait
 	case recovery.CatchingUp:

@@ -31,5 +31,5 @@ func (g *raftGroup) findVoteObstacle() string {
 func (r *Replica) GetCommittedPoint() (point HistoryPoint, isKnown bool) {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	return r.committedPoint, r.status.State != ""
+	return r.logHistory.committed, r.status.State != ""
 }

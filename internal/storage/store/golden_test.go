@@ -21,8 +21,10 @@ func TestFormatsAreFrozen(t *testing.T) {
 	})
 	golden.AddSamples(values, "store.repairRequest", func(request *repairRequest) []byte {
 		var stream bytes.Buffer
+		request.needsHistory = false
 		_ = writeFrame(&stream, request.encode()) // A buffer never fails.
 		return stream.Bytes()
 	})
+	values.Add("store.repairRequest with needsHistory", (&repairRequest{needsHistory: true}).encode())
 	golden.Require(t, "store", values)
 }

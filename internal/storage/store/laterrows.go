@@ -94,7 +94,7 @@ func (s *Store) fetchLaterRow(key []byte) (value []byte, index uint64, err error
 	}
 	err = errRepairFailing
 	for i := 0; i < len(sources) && err != nil; i++ {
-		err = request.send(sources[i], func(reader *codec.Reader) error {
+		err = s.sendRequest(request, sources[i], func(reader *codec.Reader) error {
 			if index, value = reader.ReadUint(), nil; reader.HasMore() {
 				value = bytes.Clone(reader.ReadBytes())
 			}
@@ -105,7 +105,7 @@ func (s *Store) fetchLaterRow(key []byte) (value []byte, index uint64, err error
 }
 
 // sendLatestRow sends the index of the table's last write, and the row's value as of then, if it has one.
-func sendLatestRow(stream io.Writer, v *version, request *repairRequest) error {
+func (t *tree) sendLatestRow(stream io.Writer, v *version, request *repairRequest) error {
 	var index uint64
 	for _, f := range v.files[request.table] {
 		index = max(index, f.newestIndex)
@@ -117,6 +117,9 @@ func sendLatestRow(stream io.Writer, v *version, request *repairRequest) error {
 		return fmt.Errorf("the row is as of index %d, expected at most %d", index, request.maxIndex)
 	}
 	value, isFound, err := (&reader{version: v, onWork: ignoreWork}).getStored(request.table, request.keys.First)
+	if err == nil {
+		err = t.sendHistory(stream, request, max(request.minIndex, index))
+	}
 	if err != nil {
 		return err
 	}

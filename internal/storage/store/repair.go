@@ -131,7 +131,7 @@ func (r *fileRepair) fetchRange(sources []RepairSource) (*sourceDamageError, err
 	var errs []error
 	for i := 0; len(errs) < len(sources); i++ {
 		first := r.request.keys.First
-		err := r.request.send(sources[i%len(sources)], r.addRows)
+		err := r.tree.sendRequest(r.request, sources[i%len(sources)], r.addRows)
 		if err == nil {
 			return nil, nil
 		}
@@ -144,23 +144,28 @@ func (r *fileRepair) fetchRange(sources []RepairSource) (*sourceDamageError, err
 	return findCommonDamage(errs, &r.request), fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", keys.First, keys.Last, r.request.table, errs)
 }
 
-// send passes each rowsFrame of the reply to addRows.
-func (r *repairRequest) send(source RepairSource, addRows func(*codec.Reader) error) error {
+// sendRequest passes each rowsFrame of the reply to addRows, if the source has this replica's history.
+func (t *tree) sendRequest(request repairRequest, source RepairSource, addRows func(*codec.Reader) error) error {
+	request.needsHistory = t.getHistory != nil && t.getHistory().CanRequestPoints()
 	stream, err := source()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }() // The last frame has settled the result.
-	if err := writeFrame(stream, r.encode()); err != nil {
+	if err := writeFrame(stream, request.encode()); err != nil {
 		return err
 	}
-	for {
+	for isFirst := true; ; isFirst = false {
 		frame, err := readFrame(stream)
+		if err == nil && isFirst {
+			err = t.checkHistory(&request, frame)
+		}
 		if err != nil {
 			return err
 		}
 		reader := codec.NewReader(frame)
 		switch reader.ReadUint8() {
+		case historyFrame:
 		case rowsFrame:
 			if err := addRows(&reader); err != nil {
 				return err

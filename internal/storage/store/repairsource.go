@@ -22,6 +22,8 @@ const (
 	endFrame
 	// damageFrame is followed by the fields of a sourceDamageError.
 	damageFrame
+	// historyFrame is followed by a result of History.EncodeAppliedPoint. It precedes the rows if the request has needsHistory.
+	historyFrame
 )
 
 // repairRequest asks for at least the rows that were written after baseIndex, each as of an index from minIndex to maxIndex.
@@ -31,11 +33,17 @@ type repairRequest struct {
 	keys                          sstable.KeyRange
 	// isLatestRow asks for one row as of an exactly known index; see sendLatestRow.
 	isLatestRow bool
+	// needsHistory is encoded only if it is set, which needs cluster version 2.
+	needsHistory bool
 }
 
 func (r *repairRequest) encode() []byte {
 	buffer := appendUints(nil, uint64(r.table), r.baseIndex, r.minIndex, r.maxIndex)
-	return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, r.keys.First), r.keys.Last), r.isLatestRow)
+	buffer = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, r.keys.First), r.keys.Last), r.isLatestRow)
+	if r.needsHistory {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeRepairRequest(encoded []byte) (repairRequest, error) {
@@ -43,6 +51,7 @@ func decodeRepairRequest(encoded []byte) (repairRequest, error) {
 	request := repairRequest{table: readTable(&reader), baseIndex: reader.ReadUint(), minIndex: reader.ReadUint(), maxIndex: reader.ReadUint()}
 	request.keys = sstable.KeyRange{First: reader.ReadBytes(), Last: reader.ReadBytes()}
 	request.isLatestRow = reader.ReadBool()
+	request.needsHistory = reader.HasMore() && reader.ReadBool()
 	return request, reader.Err()
 }
 
@@ -81,9 +90,12 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 	}
 	defer v.release()
 	if request.isLatestRow {
-		return sendLatestRow(stream, v, request)
+		return t.sendLatestRow(stream, v, request)
 	}
 	files, newestIndex, err := selectRepairFiles(v, request)
+	if err == nil {
+		err = t.sendHistory(stream, request, max(request.minIndex, newestIndex))
+	}
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ type tree struct {
 	damageSignal   chan struct{}
 	// failedRepairCount counts the failed calls of Repair since the store was last intact.
 	failedRepairCount atomic.Int64
+	// getHistory is nil for a store without a replica.
+	getHistory func() History
 }
 
 // newTree returns an empty tree, and creates its directory if needed.

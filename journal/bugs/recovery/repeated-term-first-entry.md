@@ -15,7 +15,7 @@ and the comparison of IDs in each append is exact. The rejection is gone, and so
 Two more ways around the comparison were found by reading:
 
 - Raft could hold a previous leader's entries that the Host had not seen yet. The Host now takes them before the first append of another leader.
-- Raft keeps a log that has a snapshot's term and index. The check of snapshots (N120) compares the ID too.
+- Raft keeps a log that has a snapshot's term and index. [The check of snapshots](../storage/state-from-another-history.md) compares the ID too.
 
 | Rejected | Why |
 |---|---|

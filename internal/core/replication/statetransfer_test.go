@@ -1,0 +1,179 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// appendLeadership returns entries with those of a leader that logs id and count commands.
+func appendLeadership(entries []raftlog.Entry, term, id uint64, count int) []raftlog.Entry {
+	previousID := newStoredLog(entries, 0, uint64(len(entries))).State.HistoryID
+	first := raftlog.Entry{Index: uint64(len(entries)) + 1, Term: term, Data: encodeHistoryEntry(previousID, id)}
+	return appendCommands(append(slices.Clone(entries), first), count)
+}
+
+// The two histories part after commonEntries. The old disks have elected a leader, whose entries end at index 4.
+var latestEntries, oldDiskEntries = appendCommands(commonEntries, 6), appendLeadership(commonEntries, 3, 2, 1)
+
+func startAppliedMember(t *testing.T, member int, entries []raftlog.Entry) *memberFixture {
+	return startMember(t, member, newCheckpoint(t, entries), newStoredLog(entries, 0, uint64(len(entries))))
+}
+
+// installCheckpoint passes f the durable checkpoint of source.
+func (f *memberFixture) installCheckpoint(source *memberFixture, leaderTerm uint64) {
+	event := SnapshotReceived{From: source.Members[source.self], LeaderTerm: leaderTerm, Snapshot: source.store.CreateSnapshot()}
+	f.replica.Receive(f.now, message.Message{Event: event})
+	if f.store.IsSaving() {
+		f.store.CompleteCheckpoint()
+		f.replica.Receive(f.now, message.Message{Event: StoreProgressed{}})
+	}
+	f.runTicks(2)
+}
+
+func (f *memberFixture) hasResetLog() bool {
+	return slices.ContainsFunc(f.records, func(record raftlog.Record) bool { return record.IsReset })
+}
+
+func TestRepairSourceMustHaveOwnHistory(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		own, source []raftlog.Entry
+		isAccepted  bool
+	}{
+		{"a lagging source", latestEntries, latestEntries[:4], true},
+		{"a later source", latestEntries[:4], latestEntries, true},
+		{"old disks", latestEntries, oldDiskEntries, false},
+		{"an abandoned disk", oldDiskEntries, latestEntries, false},
+		{"another leader of the term", oldDiskEntries, appendLeadership(commonEntries, 3, 3, 1), false},
+	} {
+		commit, source := uint64(len(test.own)), startAppliedMember(t, 1, test.source)
+		_, point := source.replica.EncodeAppliedPoint(commit)
+		// A later row is as of an entry that only the log has.
+		unapplied := newStoredLog(test.own, 0, commit)
+		unapplied.State.IsVerified = false
+		for _, own := range []*memberFixture{startAppliedMember(t, 0, test.own), startMember(t, 0, state.Checkpoint{}, unapplied)} {
+			if err := own.replica.CheckSourcePoint(point); (err == nil) != test.isAccepted {
+				t.Errorf("%s at applied index %d: CheckSourcePoint returned %v", test.name, own.replica.GetAppliedIndex(), err)
+			}
+		}
+	}
+}
+
+func TestOnlyLeaderConfirmsHistoryWithoutPoint(t *testing.T) {
+	f := startAppliedMember(t, 0, latestEntries)
+	if f.replica.CheckLeader() == nil {
+		t.Error("CheckLeader succeeded without a leader")
+	}
+	if f.winElection(); f.replica.CheckLeader() != nil {
+		t.Error("CheckLeader failed for a leader")
+	}
+}
+
+func TestCheckpointOfOldDisksLeavesCommittedLogUnchanged(t *testing.T) {
+	for name, baseIndex := range map[string]uint64{"attached": 0, "detached": 2} {
+		stored := newStoredLog(latestEntries, baseIndex, 8)
+		stored.State.IsVerified = false
+		f := startMember(t, 0, state.Checkpoint{}, stored)
+		if f.installCheckpoint(startAppliedMember(t, 1, oldDiskEntries), 0); f.hasResetLog() || f.store.GetCheckpoint().Index != 0 {
+			t.Errorf("%s: the store has the checkpoint %d, and hasResetLog is %t", name, f.store.GetCheckpoint().Index, f.hasResetLog())
+		}
+		if f.installCheckpoint(startAppliedMember(t, 1, latestEntries[:4]), 0); f.store.GetCheckpoint().Index != 4 || f.log.getLast().Index != 8 {
+			t.Errorf("%s: its own history's checkpoint gave the store index %d and the log end %v", name, f.store.GetCheckpoint().Index, f.log.getLast())
+		}
+	}
+}
+
+func TestOnlyLeadersSnapshotReplacesUncommittedEntries(t *testing.T) {
+	f, snapshot := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 0, 2)), startAppliedMember(t, 1, oldDiskEntries).store.CreateSnapshot()
+	for leaderTerm, expected := range map[uint64]error{0: errOtherTail, 3: nil} {
+		if err := f.replica.CheckSnapshot(SnapshotReceived{LeaderTerm: leaderTerm, Snapshot: snapshot}); !errors.Is(err, expected) {
+			t.Errorf("CheckSnapshot returned %v for LeaderTerm %d, expected %v", err, leaderTerm, expected)
+		}
+	}
+}
+
+func TestSnapshotReplacesEntriesOfAnotherLeaderOfItsTerm(t *testing.T) {
+	f := startMember(t, 0, state.Checkpoint{}, newStoredLog(appendLeadership(commonEntries, 3, 3, 3), 0, 2))
+	f.installCheckpoint(startAppliedMember(t, 1, oldDiskEntries), 3)
+	if point, expected := f.getCommittedPoint(), (HistoryPoint{Index: 4, ID: 2, Term: 3}); point != expected || f.log.getLast().Index != expected.Index {
+		t.Fatalf("the log has committed %v and ends at %v, expected %v for both", point, f.log.getLast(), expected)
+	}
+}
+
+func TestStoreOfAnotherHistoryLeavesCommittedLogUnchanged(t *testing.T) {
+	f := startMember(t, 0, newCheckpoint(t, oldDiskEntries), newStoredLog(latestEntries, 0, 8))
+	if f.runTicks(1); f.hasResetLog() || f.state != recovery.Diverged {
+		t.Fatalf("the state is %d, and hasResetLog is %t; expected a diverged replica with its log", f.state, f.hasResetLog())
+	}
+}
+
+// The detached log has not stored the commit of its entries, so no conflict shows that they may be acknowledged.
+func TestOldDisksSendNoCheckpointThatReplacesDetachedEntries(t *testing.T) {
+	for name, test := range map[string]struct {
+		state         raftlog.RecoveryState
+		expectedCount int
+	}{
+		"confirmed":   {raftlog.RecoveryState{}, 1},
+		"unconfirmed": {raftlog.RecoveryState{RecoveryTerm: 2}, 0},
+		"known loss":  {raftlog.RecoveryState{HasKnownLoss: true}, 0},
+	} {
+		detached, source := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 2, 2)), startAppliedMember(t, 1, oldDiskEntries)
+		source.log.state.RecoveryTerm, source.log.state.HasKnownLoss = test.state.RecoveryTerm, test.state.HasKnownLoss
+		detached.runTicks(recoveryRequestTicks)
+		if detached.deliverMessages(source); source.snapshotCount != test.expectedCount {
+			t.Errorf("%s: the source sent %d checkpoints, expected %d", name, source.snapshotCount, test.expectedCount)
+		}
+	}
+}
+
+func TestLeaderWithShorterLogDestroysNoDetachedEntry(t *testing.T) {
+	for commit, isCommitted := range map[uint64]bool{2: false, 8: true} {
+		detached, leader := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 6, commit)), startAppliedMember(t, 1, commonEntries)
+		leader.winElection()
+		leader.sent = nil
+		detached.runTicks(recoveryRequestTicks)
+		detached.deliverMessages(leader)
+		leader.deliverMessages(detached)
+		detached.runTicks(2)
+		isSaved := slices.ContainsFunc(detached.records, func(record raftlog.Record) bool { return record.SavesFiles })
+		if isWaiting := detached.getRecoveryWait().Reason == recovery.DivergedHistory; isWaiting != isCommitted || isSaved == isCommitted ||
+			detached.hasResetLog() == isCommitted || isCommitted && detached.log.state.Commit != commit {
+			t.Errorf("commit index %d: isWaiting is %t, isSaved %t and hasResetLog %t", commit, isWaiting, isSaved, detached.hasResetLog())
+		}
+	}
+}
+
+// reconciledMachine has matched its peers in term.
+type reconciledMachine struct {
+	recordingMachine
+	term uint64
+}
+
+func (m *reconciledMachine) GetReconciliationState() ReconciliationState {
+	return ReconciliationState{ReconciledTerm: m.term}
+}
+
+func (*reconciledMachine) SetHistory(History) {}
+
+func TestLostPointStaysMissingAfterAnyNumberOfElections(t *testing.T) {
+	machine := &reconciledMachine{term: 2}
+	r, lost := newTestReplica(t, machine, state.NewMemoryStore()), HistoryPoint{Index: 3, ID: 1, Term: 2}
+	entries := slices.Clone(commonEntries)
+	for id := uint64(2); id < maxChainLength; id++ {
+		entries = append(entries, raftlog.Entry{Index: id + 1, Term: id + 1, Data: encodeHistoryEntry(id-1, id)})
+	}
+	last := entries[len(entries)-1]
+	if r.Receive(testStart, message.Message{Event: EntriesCommitted{entries}}); (History{r}).ContainsPoint(lost) {
+		t.Fatalf("after %d terms without a match of all peers, the history contains a lost point", last.Term)
+	}
+	machine.term = last.Term
+	if r.extendChain(HistoryPoint{Index: last.Index + 1, Term: last.Term + 1}); len(r.getChain()) != maxChainLength {
+		t.Fatalf("the chain has %d points after a match, expected %d", len(r.getChain()), maxChainLength)
+	}
+}

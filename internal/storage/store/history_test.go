@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"testing"
+)
+
+// namedHistory has the entries up to appliedIndex, each of which has name as its point. Without a name it has no points.
+type namedHistory struct {
+	name         string
+	appliedIndex uint64
+	leaderError  error
+}
+
+func (h namedHistory) CanRequestPoints() bool { return h.name != "" }
+func (h namedHistory) CheckLeader() error     { return h.leaderError }
+func (h namedHistory) getHistory() History    { return h }
+
+func (h namedHistory) EncodeAppliedPoint(maxIndex uint64) (uint64, []byte) {
+	return min(maxIndex, h.appliedIndex), []byte(h.name)
+}
+
+func (h namedHistory) CheckSourcePoint(encoded []byte) error {
+	if string(encoded) != h.name {
+		return errors.New("another history")
+	}
+	return nil
+}
+
+func openPeerWithHistory(t *testing.T, index uint64, history namedHistory) []RepairSource {
+	peer := openPeerStore(t, index)
+	peer.SetHistory(history.getHistory)
+	return listRepairSources(peer)
+}
+
+func TestRepairRefusesRowsOfAnotherHistory(t *testing.T) {
+	noLeader := errors.New("no leader")
+	for name, test := range map[string]struct {
+		own, source namedHistory
+		isAccepted  bool
+	}{
+		"the same history":          {namedHistory{"own", 2, noLeader}, namedHistory{"own", 2, noLeader}, true},
+		"another history":           {namedHistory{"own", 2, nil}, namedHistory{"other", 2, nil}, false},
+		"a point before the rows":   {namedHistory{"own", 2, nil}, namedHistory{"own", 1, nil}, false},
+		"no points, but one leader": {namedHistory{}, namedHistory{}, true},
+		"a source without a leader": {namedHistory{}, namedHistory{leaderError: noLeader}, false},
+		"a store without a leader":  {namedHistory{leaderError: noLeader}, namedHistory{}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, store := openDamagedStore(t, Options{})
+			store.SetHistory(test.own.getHistory)
+			requireBalance(t, store, nil)
+			if err := store.Repair(openPeerWithHistory(t, 2, test.source), 2); (err == nil) != test.isAccepted {
+				t.Fatalf("Repair returned %v", err)
+			}
+			requireBalance(t, store, map[bool][]byte{true: {2}}[test.isAccepted])
+		})
+	}
+}
+
+func TestLaterRowOfAnotherHistoryIsRefused(t *testing.T) {
+	_, store := openDamagedStore(t, Options{})
+	store.SetHistory(namedHistory{"own", 2, nil}.getHistory)
+	store.TrackEntries(func() uint64 { return 2 })
+	for name, isAccepted := range map[string]bool{"other": false, "own": true} {
+		sources := openPeerWithHistory(t, 5, namedHistory{name, 5, nil})
+		store.SetRowSources(func() ([]RepairSource, uint64) { return sources, 5 })
+		if _, _, err := store.fetchLaterRow([]byte("account")); (err == nil) != isAccepted {
+			t.Errorf("fetchLaterRow returned %v for the history %q", err, name)
+		}
+	}
+}

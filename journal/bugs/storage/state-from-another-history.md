@@ -1,0 +1,39 @@
+# N119, N120, U33: state was copied or destroyed without proof of its history
+
+**Found by** an independent tester (a model), on real processes. The further paths below are from its reading.
+
+**Symptoms.** Each needed disks of two histories and a damaged store, and `audit` passed.
+
+- A latest disk repaired a bad block from members on old disks. They had no write in that span, so the block was dropped as empty, with acknowledged deposits and accounts (N119).
+- A disk of a given-up history supplied another member's repair just after its start, before it knew that it had diverged (N119).
+- A rolled-back member sent its checkpoint to a latest disk without a store, which reset the only log with 20 acknowledged orders (N120).
+
+**Cause.** Only Raft's appends were compared by history ID. A repair compared indexes, and relied on its source's verdict about itself.
+A snapshot was compared only if it reached the receiver's commit index, and a detached log's entries took no part in any comparison.
+
+**Fix.** `Replica.compareHistory` compares a point with the applied or logged entry at its index, also in a detached log. All transfers use it (`statetransfer.go`).
+
+| Path | Rule |
+|---|---|
+| Rows of a repair, and later rows | The source names its entry at or after the rows' index, and the receiver must have it. Before cluster version 2, both must follow a leader instead. |
+| A snapshot or checkpoint | It must agree with the receiver's committed entries, wherever it ends. Only a leader's may replace uncommitted entries of an attached log. |
+| A snapshot that a member pulls | Its source must follow a leader, because a receiver that lags has nothing to compare. |
+| A checkpoint for a detached log | The request names the log's end, from version 2 on. A source that would refuse that log a fence sends none. |
+| A log that a leader calls obsolete | With a committed entry beyond the leader's log, it stays and reports `diverged_history`. Otherwise its files are saved first. |
+| A log with another entry at the store's checkpoint | It is reset only if that entry is uncommitted, now also for another ID in the same term. |
+
+A diverged replica with a detached log also lowered its stored commit index, which was its evidence. It now stays detached.
+
+**U33.** A peer's position counted as present if it preceded the last 4,096 leaderships. The chain now keeps every leadership since the last term in which all peers matched, and 2,048 before it.
+A peer with an older position has itself returned to older disks, which this group's position of it shows. Counting such a position as missing would have stopped a group whose peer was down for that many elections.
+
+| Rejected | Why |
+|---|---|
+| Storing the verdict "diverged" | A disk that has never met the other history has none. It would also disable a latest disk that has met old ones. |
+| Comparing the points in the members' trailers | Followers exchange none, and a disk can be swapped between a trailer and a stream. |
+| Requiring a leader in every version | Repairs would wait for the recovery after a power failure. |
+
+**Cost.** One frame of about 20 bytes per repair request, and three fields in a checkpoint request. Before version 2 is active, a group without a leader repairs nothing; in any version it pulls no snapshot.
+A given-up disk with a detached log must now be erased, like any other.
+
+**Tests.** `TestRepairRefusesRowsOfAnotherHistory` and `TestLaterRowOfAnotherHistoryIsRefused` in `store`, and those of `replication/statetransfer_test.go`, one for each rule.
