@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
@@ -88,12 +89,18 @@ func setVersion(row *schema.Row, version schema.Version) {
 	row.Version = version
 }
 
+// requireCatalogValue is requireValue for a catalog write. A later row does not show whether that write takes effect, so it counts as one that does.
+func (p *Participant) requireCatalogValue(row *escrow.Row) {
+	if p.requireValue(row); p.isLaterRow(row.Name) {
+		p.addUnsharedWrite(row.Name)
+	}
+}
+
 // createSKUs opens each row, because a new leader can have reserved an absent SKU for a prepare that was refused.
 func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64) {
 	for _, created := range rows {
 		row := p.openRow(created.Name, state.NewRowHint(created.Name))
-		p.requireValue(row)
-		if !row.Exists {
+		if p.requireCatalogValue(row); !row.Exists {
 			p.saveRow(&row.Row, false)
 			created.Name, created.Supplied, created.WrittenOff = row.Name, created.Quantity, 0
 			setVersion(&created, version)
@@ -112,8 +119,7 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) (patched schema.Row, code schema.Code) {
 	row := p.openRow(sku, state.NewRowHint(sku))
 	defer p.book.CloseRow(row)
-	p.requireValue(row)
-	if !row.Exists {
+	if p.requireCatalogValue(row); !row.Exists {
 		return patched, schema.NotFound
 	}
 	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
