@@ -18,11 +18,14 @@ import (
 type TopologyChanger interface {
 	// ChangeTopology blocks for several seconds at most. Its results are those of a metadata.Request.
 	ChangeTopology(metadata.Change) (*layout.Topology, error)
+	// IsTopologyCorroborated is the argument of layout.Topology.EncodeCopy.
+	IsTopologyCorroborated() bool
 }
 
 // handleGetTopology needs no other node, so its answer can be outdated.
 func (e *exchange) handleGetTopology() {
-	e.output = append(e.output, e.server.settings.Load().config.GetTopology().Encode()...)
+	changer, isChanger := e.server.backend.(TopologyChanger)
+	e.output = append(e.output, e.server.settings.Load().config.GetTopology().EncodeCopy(isChanger && changer.IsTopologyCorroborated())...)
 }
 
 func (e *exchange) handleChangeTopology() {

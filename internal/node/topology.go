@@ -42,8 +42,9 @@ type liveTopology struct {
 	// mutex orders the changes of view, and their delivery to the API and the transport.
 	mutex sync.Mutex
 	// applied is nil until the node has a committed topology.
-	applied *layout.Topology
-	view    atomic.Pointer[config.Config]
+	applied        *layout.Topology
+	view           atomic.Pointer[config.Config]
+	isCorroborated atomic.Bool
 	// isStored means that the data directory has a topology. Only followTopology changes it.
 	isStored bool
 	// adopted is the Agent's latest topology, and hasAdopted signals a new one.
@@ -135,9 +136,10 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 			n.topology.adopted.Store(topology)
 			sendSignal(n.topology.hasAdopted)
 		},
-		Restart: func() { sendSignal(n.topology.mayRestart) },
-		Discard: func() { sendSignal(n.topology.mustDiscard) },
-		Submit:  func(submission *gateway.Submission) { n.Submit(0, submission) },
+		Restart:        func() { sendSignal(n.topology.mayRestart) },
+		OnCorroborated: func() { n.topology.isCorroborated.Store(true) },
+		Discard:        func() { sendSignal(n.topology.mustDiscard) },
+		Submit:         func(submission *gateway.Submission) { n.Submit(0, submission) },
 		HasDiskProblem: func() bool {
 			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
 				return len(n.stores) == 0 && !p.IsRepaired && (p.Kind == unappliedTopologyProblem || p.Kind == unsavedGenerationProblem) ||
@@ -277,6 +279,9 @@ func (n *node) saveTopology(topology *layout.Topology) error {
 	n.topology.isStored = n.topology.isStored || err == nil
 	return err
 }
+
+// IsTopologyCorroborated implements api.TopologyChanger.
+func (n *node) IsTopologyCorroborated() bool { return n.topology.isCorroborated.Load() }
 
 // ChangeTopology implements api.TopologyChanger.
 func (n *node) ChangeTopology(change metadata.Change) (*layout.Topology, error) {

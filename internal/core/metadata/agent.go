@@ -47,6 +47,8 @@ type AgentOptions struct {
 	Restart func()
 	// Discard asks for another process, which starts without the stored topology. It must not block.
 	Discard func()
+	// OnCorroborated, unless it is nil, runs once a quorum has corroborated the topology. It must not block.
+	OnCorroborated func()
 	// GetReplicaHistory takes a running group. Submit starts calls at one of the node's gateways.
 	GetReplicaHistory func(layout.GroupID) (history ReplicaHistory, isKnown bool)
 	Submit            func(*gateway.Submission)

@@ -1,8 +1,6 @@
 package metadata
 
 import (
-	"encoding/json"
-
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -18,23 +16,17 @@ const (
 	discardTicks = 4
 )
 
-// copyHeader is in the JSON object of a message.TopologyCopy. The release 67b5aa4f neither sets nor reads it.
-type copyHeader struct {
-	IsUncorroborated bool `json:"uncorroborated,omitzero"`
-}
-
 func encodeCopy(topology *layout.Topology, isCorroborated bool) []byte {
-	encoded, _ := json.Marshal(struct { // Topology.Encode has succeeded for its stamp.
-		copyHeader
-		*layout.Topology
-	}{copyHeader{!isCorroborated}, topology})
-	return append([]byte{byte(message.TopologyCopy)}, encoded...)
+	return append([]byte{byte(message.TopologyCopy)}, topology.EncodeCopy(isCorroborated)...)
 }
 
 // markCorroborated lasts for the process, whose later topologies all pass receiveCopy.
 func (a *Agent) markCorroborated() {
 	if !a.isCorroborated {
 		a.isCorroborated, a.copyPayload = true, encodeCopy(a.Topology, true)
+		if a.OnCorroborated != nil {
+			a.OnCorroborated()
+		}
 	}
 }
 
@@ -52,18 +44,16 @@ func (a *Agent) compareWithSet() {
 }
 
 func (a *Agent) receiveCopy(from layout.NodeID, encoded []byte) {
-	topology, err := layout.DecodeTopology(encoded)
+	topology, isCorroborated, err := layout.DecodeCopy(encoded)
 	if err != nil {
 		a.Logger.Warn("ignored an invalid topology", "from", from, "error", err)
 		return
 	}
-	var header copyHeader
-	_ = json.Unmarshal(encoded, &header) // An invalid field counts as absent.
 	merged := a.computeMerge(topology)
-	isCredible := !header.IsUncorroborated && len(a.Layout.ListHostedGroups(from)) > 0
+	isCredible := isCorroborated && len(a.Layout.ListHostedGroups(from)) > 0
 	if !isCredible && !merged.HasSameGroups(a.Topology) && (a.stamp.Epoch > 0 || a.tickCount <= firstTopologyTicks) {
 		a.hasRefusedCopy = true
-		if header.IsUncorroborated && a.isCorroborated && a.copiedBytes < maxCopyBytesPerTick {
+		if !isCorroborated && a.isCorroborated && a.copiedBytes < maxCopyBytesPerTick {
 			a.sendCopy(from) // With its higher epoch, the sender would get none.
 		}
 		return

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // agentNetwork runs the agents of newFixture(2). Node 0 leads the metadata group once it has started.
@@ -107,4 +108,12 @@ func TestLaggingNodesAdoptGroupsOfQuorum(t *testing.T) {
 			t.Errorf("node %d has stored %s and discarded %d topologies, expected the later groups", node, n.stored[node].Encode(), n.discardCounts[node])
 		}
 	}
+}
+
+func TestQuorumOfLaterDisksRetiresGroupsOfCopyAsExpected(t *testing.T) {
+	n, copied := &agentNetwork{now: startTime}, newFixture(2).topology
+	n.startAgents(copied, originalMembers...)
+	n.startAgents(newMovedTopology(layout.RetiredGroup), 7, 8, 9)
+	n.runTicks(5)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, !n.stored[0].HasSameGroups(copied), "node 0 has stored the groups of the later disks")
 }

@@ -19,7 +19,7 @@ const (
 	topologyTimeout = time.Second
 	// changeTimeout exceeds the time for which a leader keeps a change waiting.
 	changeTimeout = 6 * time.Second
-	// Of maxTopologySourceCount nodes, the first topologyAnswerCount that have a committed topology suffice.
+	// Of maxTopologySourceCount nodes, the first topologyAnswerCount that have a corroborated topology suffice.
 	maxTopologySourceCount, topologyAnswerCount = 16, 3
 )
 
@@ -29,24 +29,45 @@ func (c *Client) FollowTopology(ctx context.Context) (*Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
 	defer cancel()
 	sources := c.selectTopologySources()
-	answers := make(chan *layout.Topology, len(sources))
+	answers := make(chan topologyAnswer, len(sources))
 	for _, node := range sources {
 		go func() {
 			body, _ := c.SendRequest(ctx, node, http.MethodGet, "/v1/topology", "", nil)
-			topology, _ := layout.DecodeTopology(body) // It is nil after either error.
-			answers <- topology
+			topology, isCorroborated, _ := layout.DecodeCopy(body) // It is nil after either error.
+			answers <- topologyAnswer{topology, isCorroborated}
 		}()
 	}
-	var newest *layout.Topology
-	if known := c.Config.GetTopology(); known.Epoch > 0 {
+	return c.applyTopology(mergeAnswers(c.Config.GetTopology(), answers, len(sources)))
+}
+
+type topologyAnswer struct {
+	topology       *layout.Topology
+	isCorroborated bool
+}
+
+// mergeAnswers reads at most answerCount answers. It takes groups from uncorroborated ones only if there is no other,
+// because a node with a later disk has those of a resize that the cluster has given up.
+func mergeAnswers(known *layout.Topology, answers <-chan topologyAnswer, answerCount int) (newest *layout.Topology) {
+	if known.Epoch > 0 {
 		newest = known
 	}
-	for received, usedCount := 0, 0; received < len(sources) && usedCount < topologyAnswerCount; received++ {
-		if topology := <-answers; topology != nil && topology.Epoch > 0 {
-			newest, usedCount = newest.Merge(topology), usedCount+1 // A binding can arrive within an epoch.
+	var uncorroborated []*layout.Topology
+	usedCount := 0
+	for received := 0; received < answerCount && usedCount < topologyAnswerCount; received++ {
+		switch answer := <-answers; {
+		case answer.topology == nil || answer.topology.Epoch == 0:
+		case answer.isCorroborated:
+			newest, usedCount = newest.Merge(answer.topology), usedCount+1 // A binding can arrive within an epoch.
+		default:
+			uncorroborated = append(uncorroborated, answer.topology)
 		}
 	}
-	return c.applyTopology(newest)
+	for _, topology := range uncorroborated {
+		if merged := newest.Merge(topology); usedCount == 0 || merged.HasSameGroups(newest) {
+			newest = merged
+		}
+	}
+	return newest
 }
 
 // WaitForCutover returns a client with later groups than c has, after a node has answered that one of those is retired.

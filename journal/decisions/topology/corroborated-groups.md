@@ -17,6 +17,9 @@ A node without any topology takes an uncorroborated one after 5 s, since three e
 **A wrong guess.** Gossip within a set seemed to need no change. Six of the simulator's first 20 seeds stalled: the member that submits a set's reports got the
 new groups, restarted for them, and was then the only and uncorroborated holder. A member that refuses a copy now asks the metadata group itself.
 
+Commands had the same mistake. With one later disk beside a healthy cluster, `status` merged that node's groups, found no leader for them and advised `recover-quorum`.
+`GET /v1/topology` now has the mark too, and a command takes groups from marked answers only if it gets no other (`TestCommandIgnoresGroupsOfLaterDisk`).
+
 ## Deletion has its own proof
 
 Three later disks in one set do corroborate each other, so files must not depend on this rule alone. A node removes what its stored topology has as deleted. The Agent
@@ -29,4 +32,5 @@ The request is the one by which a backup proves an earlier point, so no message 
 Reading the proof from the closed store at the next start was rejected: the only divergent writes can be in the log.
 
 **Limits.** A member that keeps running through the return stays corroborated, as does a quorum of later disks in one set. The groups then refuse requests as rolled back,
-with their files intact. A replica that has missed over about 250 elections, or has lost its store just before the deletion, has no proof and stays until its disk is erased.
+with their files intact; real processes confirmed that for three later payment disks. Restricting the sources to the metadata group's set would
+help only for the other sets, and would make their reboots wait for that set. A replica that has missed over about 250 elections, or has lost its store just before the deletion, has no proof and stays until its disk is erased.
