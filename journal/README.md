@@ -56,6 +56,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
 - [Confirming reads](decisions/commit/reads.md)
 - [Reservations instead of locks](decisions/commit/reservations.md)
+- [Sales and expiries use bounds on the group's time, and timestamps an estimate](decisions/commit/time-bounds.md)
 - [A sale is judged by the attempt's timestamp, at inventory](decisions/commit/timed-sales.md)
 
 ### decisions/network
@@ -151,6 +152,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/topology
 
+- [Who may change a node's groups](decisions/topology/corroborated-groups.md)
 - [How the formats of a release stay frozen](decisions/topology/frozen-formats.md)
 - [One group per replica set or several](decisions/topology/group-counts.md)
 - [A live topology that no checkout needs](decisions/topology/live-topology.md)
@@ -198,6 +200,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 
@@ -253,6 +256,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
 - [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
 - [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md) (superseded)
+- [During a healthy resize, the status page advised `recover-quorum` (part of N165)](bugs/api/status-page-advised-recover-quorum.md)
+- [With TLS, an orderly HTTP/1.1 close did not cancel the request (N105)](bugs/api/tls-close-kept-request.md)
 - [The Go client never fell back to HTTP/1.1 behind a silent proxy](bugs/api/unanswered-http2-preface.md)
 - [Three requests got another status than documented](bugs/api/undocumented-statuses.md)
 
@@ -273,6 +278,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md) (superseded)
 - [`restore` reported a concurrent run as finished](bugs/backup/concurrent-restore-reported-finished.md)
 - [A distant `backup` made writes fail](bugs/backup/distant-backup-failed-writes.md)
+- [After a resize, an incremental backup of an idle group repeated charges](bugs/backup/idle-export-repeated-charges.md)
 - [An interrupted `backup` held writes after it had exited](bugs/backup/interrupted-backup-held-writes.md)
 - [An interrupted backup ended its pause at a silent member](bugs/backup/interrupted-backup-left-working-member.md)
 - [Old feed cursors got 400 or 413 after a restore](bugs/backup/old-cursors-after-restore.md)
@@ -280,6 +286,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A new refund has the `event_id` of a lost one](bugs/backup/refund-event-id-after-restore.md) (superseded)
 - [A refused restore resumed the writes of an empty group](bugs/backup/refused-restore-resumed-empty-group.md)
 - [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md) (superseded)
+- [A backup that started again was listed as the latest, but `restore` refused it (N101)](bugs/backup/restarted-backup-was-unrestorable.md)
 - [`restore` congested slow links with copies of its batches](bugs/backup/restore-congested-slow-links.md)
 - [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md) (superseded)
 - [A restore changed the order of one customer's events](bugs/backup/restore-reordered-events.md) (superseded)
@@ -306,12 +313,16 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A large batch never finished on a slow link](bugs/client/large-batch-on-slow-link.md)
 - [A loopback alias exposed the token](bugs/client/loopback-alias-exposes-token.md)
 - [A partial DNS failure closed the Go client's working connections](bugs/client/partial-dns-answer-closed-connection.md)
+- [A consumer of 47213b0 captures an order again at a partial refund (N114, U4)](bugs/client/previous-consumer-captures-partial-refund.md)
+- [After a restore, a retry was captured twice on one authorization (N107)](bugs/client/restore-repeated-capture.md)
 - [The TypeScript client relied on defaults of node:http2](bugs/client/typescript-client-connections.md)
+- [The TypeScript client hung on slow paths (N152), and two examples misled (N172)](bugs/client/typescript-slow-paths.md)
 - [The card procedure voided a used authorization after a 422](bugs/client/void-after-key-reuse.md)
 
 ### bugs/commit
 
 - [Abandoned reads never expired](bugs/commit/abandoned-reads-never-expired.md)
+- [An abandoned checkout kept its hold locked for 2 s (N108)](bugs/commit/abandoned-request-kept-lock.md)
 - [An adjustment's `out_of_stock` appeared after the restock that ended its cause](bugs/commit/adjustment-declined-after-restock.md)
 - [A customer's batch ran one round trip at a time](bugs/commit/alternating-stages-serialized-batch.md)
 - [Carts that spanned inventory groups livelocked at a sell-out](bugs/commit/bundle-livelock.md)
@@ -325,7 +336,10 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
+- [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
+- [A group's time stayed ahead of its corrected clocks (N104, U5)](bugs/commit/group-time-stayed-ahead.md)
 - [Another decline hid `authorization_used`](bugs/commit/hidden-authorization-used.md)
+- [`limit_exceeded` was stored for a cause that arose after a disconnect (N109)](bugs/commit/hold-limit-after-disconnect.md)
 - [Reads of an adjustment's key never expired](bugs/commit/key-reads-never-expired.md)
 - [Silent groups took all leader queries](bugs/commit/leader-query-starvation.md)
 - [A purchase limit was reached after the declined cart's client had disconnected](bugs/commit/limit-decline-after-disconnect.md)
@@ -337,6 +351,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Over-limit carts with one authorization were declined one at a time](bugs/commit/limit-declines-waited-for-authorization.md)
 - [Behind HAProxy, declines got 503 on slow links](bugs/commit/no-decline-behind-proxy.md)
 - [Small credits kept a decline from requests shorter than the votes](bugs/commit/no-decline-during-credits.md)
+- [One wrong clock could open a sale early or late (U6, U7)](bugs/commit/one-clock-moved-group-time.md)
 - [Carts over a limit in one inventory group held another group's last unit](bugs/commit/other-groups-limit-held-last-unit.md)
 - [A request with another cart kept a key's expired checkout running](bugs/commit/other-request-extended-checkout.md)
 - [One customer's over-limit carts took the balance in turn](bugs/commit/over-limit-carts-held-balance.md)
@@ -349,6 +364,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Refunds from many order groups kept a SKU contended](bugs/commit/refunds-kept-sku-contended.md)
 - [Refunds of the limited SKU starved a purchase-limit decline](bugs/commit/refunds-of-limited-sku-starved-decline.md)
 - [A customer's refunds of another SKU starved a purchase-limit decline](bugs/commit/refunds-starved-limit-decline.md)
+- [Replacing a running sale misjudged the carts in flight (N102)](bugs/commit/replaced-sale-misjudged-carts.md)
 - [Restocks kept a few customers' batches contended](bugs/commit/restocks-passed-yielded-carts.md)
 - [A sell-out collapsed a gateway with a slow link](bugs/commit/sell-out-collapsed-slow-gateway.md)
 - [`insufficient_funds` was stored after the deposit that ended its cause](bugs/commit/shortage-stored-after-deposit.md)
@@ -356,6 +372,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [On slow links, refunds kept a sold-out SKU contended](bugs/commit/slow-refunds-kept-sku-contended.md)
 - [No checkout committed when a vote took over 1 s](bugs/commit/slow-votes-never-committed.md)
 - [A stale charge from a leader that stepped down](bugs/commit/stale-charge-after-step-down.md)
+- [A hold's units were written off although they fit the stock (N115)](bugs/commit/stale-overflow-wrote-off-hold.md)
 - [The hint of a stalled queue outlasted the stall](bugs/commit/stalled-hint-renewed-itself.md)
 - [A new inventory leader reserved the refused prepares of a failed coordinator](bugs/commit/takeover-reserved-refused-prepares.md)
 - [Declines of waiting card checkouts searched all of a customer's orders](bugs/commit/waiting-card-carts-searched-all-orders.md)
@@ -412,6 +429,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A full disk loses its mark if its log header is written before `mark-path`](bugs/recovery/header-before-mark-path-lost-mark.md) (superseded)
 - [The late member of a consistent copy stayed out](bugs/recovery/late-member-of-copy-stayed-out.md) (superseded)
 - [A late `trust-disk` ignored slow members](bugs/recovery/late-trust-disk-ignored-slow-members.md) (superseded)
+- [N126: a repaired follower revealed an unwitnessed patch](bugs/recovery/later-row-skipped-witness.md)
 - [A latest disk joins the first election of a consistent copy](bugs/recovery/latest-disk-joined-first-election-of-copy.md) (superseded)
 - [A latest disk joined an unconfirmed consistent copy between two leaders](bugs/recovery/latest-disk-joined-leaderless-copy.md) (superseded)
 - [A latest disk joined an unconfirmed consistent copy](bugs/recovery/latest-disk-joined-unconfirmed-copy.md) (superseded)
@@ -426,7 +444,9 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The retry of a lost refund restocks a second time (open)](bugs/recovery/lost-refund-restocked-twice.md) (superseded)
 - [A lost target is requested again too late](bugs/recovery/lost-target-after-stall.md)
 - [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
+- [With the default flags of `node`, old disks served after a restart (N123, U13)](bugs/recovery/marks-ignored-by-default.md)
 - [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
+- [One mark proved the disks of two processes of a node (N125, U11)](bugs/recovery/one-mark-proved-two-processes.md)
 - [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md) (superseded)
 - [A peer's restart hid five short logs](bugs/recovery/peer-restart-hid-short-logs.md) (superseded)
 - [A power failure with one full btrfs volume stopped the cluster](bugs/recovery/power-failure-beside-full-btrfs.md) (superseded)
@@ -442,6 +462,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md) (superseded)
 - [A repeated start forgot the previous run directory](bugs/recovery/repeated-start-forgot-previous-mark.md) (superseded)
 - [A repeated term hid missing entries](bugs/recovery/repeated-term-before-its-id.md)
+- [N118, N162: two leaders of one term passed the log-matching check](bugs/recovery/repeated-term-first-entry.md)
 - [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
 - [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
 - [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)
@@ -454,6 +475,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A rollback to before a restore was not detected](bugs/recovery/rollback-of-restored-backup.md)
 - [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md) (superseded)
 - [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md) (superseded)
+- [`salvage` revived an aborted sale, dropped an acknowledged hold, and reversed refund events (N128, U9, U10)](bugs/recovery/salvage-misjudged-tails.md)
 - [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md) (superseded)
 - [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md) (superseded)
 - [`trust-disk` waited for a checkpoint whose only source had died](bugs/recovery/trust-disk-awaited-dead-checkpoint-source.md) (superseded)
@@ -471,6 +493,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A retry loop around `trust-disk` prevented the election](bugs/recovery/trust-disk-loop-prevented-election.md) (superseded)
 - [trust-disk took effect after the leader of a copy had stopped](bugs/recovery/trust-disk-outlived-leader-of-copy.md) (superseded)
 - [A term raised by `trust-disk` kept a member from getting a checkpoint](bugs/recovery/trusted-term-refused-checkpoint.md) (superseded)
+- [The upgrade from 47213b0 discarded its evidence of old disks (N129, U12)](bugs/recovery/upgrade-discarded-marks.md)
 - [After an upgrade during `rolled_back`, the latest disks counted as rolled back](bugs/recovery/upgrade-during-rollback.md)
 - [A new, empty cluster overwrote returning volumes](bugs/recovery/volumes-return-to-new-cluster.md)
 
@@ -494,6 +517,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A new store reported damage after two interrupted starts](bugs/storage/first-manifests-false-damage.md)
 - [Client data that passed for a log frame](bugs/storage/forged-log-frames.md)
 - [A start on a full disk leaked descriptors](bugs/storage/full-disk-start-descriptor-leak.md)
+- [A node with over about 1,285 groups discarded its intact log at every restart (N116)](bugs/storage/header-of-many-groups.md)
 - [An idle group kept a restarted node from releasing its log](bugs/storage/idle-group-pins-log.md)
 - [The kernel killed a payment node in a container of 1 GiB](bugs/storage/killed-at-memory-limit.md)
 - [A leader that could not repair its store kept leading](bugs/storage/leader-without-repair.md)
@@ -506,6 +530,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
 - [A pull from a slow member kept the leader's snapshots out](bugs/storage/slow-pull-excluded-leader-snapshot.md)
 - [Open sstables used up the descriptors](bugs/storage/sstable-descriptors.md)
+- [N119, N120, U33: state was copied or destroyed without proof of its history](bugs/storage/state-from-another-history.md)
 - [A torn segment header kept a full disk from starting](bugs/storage/torn-header-on-full-disk.md)
 - [A follower that could not apply kept gigabytes of entries](bugs/storage/unapplied-log-memory.md)
 - [`status` blamed a missing manifest for a store that was not migrated](bugs/storage/unmigrated-store-message.md)
@@ -525,6 +550,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### bugs/tools
 
 - [audit missed lost deposits, and cut its list short](bugs/tools/audit-after-accepted-loss.md) (superseded)
+- [`audit` missed two orders of one key that were 16 million orders apart (U34)](bugs/tools/audit-forgot-keys.md)
 - [`audit` listed a deposit as lost after its disks had returned](bugs/tools/audit-listed-returned-writes.md) (superseded)
 - [`audit` missed two orders of one key, and the reuse of a lost charge's authorization](bugs/tools/audit-missed-repeated-keys-and-authorizations.md)
 - [`audit` named no lost deposit after a return to the upgrade's copies](bugs/tools/audit-omitted-losses-of-upgrade-copy.md) (superseded)
@@ -535,11 +561,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A power failure undid a token's revocation](bugs/tools/configuration-lost-at-power-failure.md)
 - [`dev` never became ready after its data was removed](bugs/tools/dev-hung-after-data-removal.md) (superseded)
 - [`import` read the stock's value as its count](bugs/tools/import-currency-heading-as-stock.md)
+- [`import` guessed the column of names, and ignored a column of currencies](bugs/tools/import-guessed-name-and-currency.md)
 - [`import` dropped the letters of a heading that is not UTF-8](bugs/tools/import-legacy-heading-lost-letters.md) (superseded)
 - [`import` created look-alike names](bugs/tools/import-look-alike-names.md)
+- [`import` misread discounts and exited with 0 (N110), and refused ordinary files (N173)](bugs/tools/import-misread-discounts.md)
 - [`import` misread rows and succeeded](bugs/tools/import-misread-rows.md)
 - [`import` still misread six kinds of file](bugs/tools/import-misread-variants.md)
 - [A heading with another percent sign matched a price column's name](bugs/tools/import-ratio-sign-heading.md)
+- [`import --update` reverted an acknowledged change of a sale's limit (N106)](bugs/tools/import-reverted-sale-limit.md)
 - [`import --decimals 2` multiplied the prices under `Price ¢` by 100](bugs/tools/import-scaled-cents-heading.md)
 - [`import --update` stopped at a failover](bugs/tools/import-stopped-at-failover.md)
 - [A heading of symbols matched any other](bugs/tools/import-symbol-heading.md)
@@ -559,6 +588,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/topology
 
+- [Restarts and `--can-stop` disagreed about who votes (N150, N153)](bugs/topology/definitions-of-voting.md)
+- [Five unmounted volumes formed a resize's new group again (N121)](bugs/topology/empty-disks-created-target.md)
+- [A freed node that replaced a member exited on every start (N149)](bugs/topology/freed-node-exited-when-bound.md)
 - [A restarted gateway accepted a replaced node's key](bugs/topology/gateway-forgot-generation.md)
 - [Gateways that shared a directory did not restart after a replacement](bugs/topology/gateway-shared-directory.md)
+- [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
+- [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
+- [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
+- [A feed cursor in constant use got 410 at the end of the retention (N112)](bugs/topology/used-cursor-outlived-retention.md)
