@@ -12,13 +12,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // maxEventFanOut bounds the groups that are read at once, and so the memory and discarded work of one page.
 const maxEventFanOut = 64
-
-// A request that is ahead of the node's layout waits for layoutTimeout.
-const layoutTimeout, layoutPollInterval = 800 * time.Millisecond, 5 * time.Millisecond
 
 // handleEvents serves a page of a partition. With a wait, it reads again whenever a group reports events in the partition.
 func (e *exchange) handleEvents() {
@@ -32,7 +30,7 @@ func (e *exchange) handleEvents() {
 	}
 	// A new cursor, and one before version 3, has the groups of the cluster file.
 	segments := cursor.ListSegments(e.server.getLayout().GetInitial().ListGroups(layout.Order), slots)
-	w, isOK := e.startPage(cursor.List{GroupCount: len(segments), PositionCount: len(segments), Segments: segments}, (*render.Renderer).AppendEvent)
+	w, isOK := e.startPage(e.server.getLayout(), layout.Order, cursor.List{GroupCount: len(segments), PositionCount: len(segments), Segments: segments}, (*render.Renderer).AppendEvent)
 	if !isOK {
 		return
 	}
@@ -53,11 +51,12 @@ func (e *exchange) handleEvents() {
 			return
 		case w.itemCount == 0 && w.hasFinishedSegment(): // Its successors can have events.
 		case w.itemCount == 0 && !isAtEnd && time.Now().After(waitEnd):
-			w.finishPage(true)
-			w.output = append(w.output[:len(w.output)-1], `,"has_more":true}`...)
+			if w.finishFeedPage() {
+				w.output = append(w.output[:len(w.output)-1], `,"has_more":true}`...)
+			}
 			return
 		case w.itemCount > 0 || isAtEnd && !w.awaitEvents(subscription, waitEnd):
-			w.finishPage(true)
+			w.finishFeedPage()
 			return
 		case !e.reserveBytes(w.limit * typicalItemBytes):
 			return
@@ -69,39 +68,46 @@ func (w *pageWriter) hasFinishedSegment() bool {
 	return slices.ContainsFunc(w.cursor.Positions, func(position []byte) bool { return bytes.Equal(position, schema.FeedEnd) })
 }
 
-// awaitLayout reports whether the node's layout satisfies condition in time. Another node, or this one's gateway, can have
-// learned of a cutover a moment earlier.
-func (e *exchange) awaitLayout(condition func(*layout.Layout) bool) (isSatisfied bool) {
-	for deadline := time.Now().Add(layoutTimeout); !condition(e.server.getLayout()); time.Sleep(layoutPollInterval) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
-}
-
 // followSuccessors moves the cursor past the retired groups that it has finished. If it returns false, it has set a problem.
 func (w *pageWriter) followSuccessors() (isOK bool) {
-	code := schema.OK
-	if !w.awaitLayout(func(l *layout.Layout) bool {
+	var current *layout.Layout
+	isInvalid := false
+	isFollowed := w.awaitLayout(func(l *layout.Layout) bool {
+		current = l
 		for _, s := range w.cursor.Segments {
 			if int(s.Group) >= len(l.Groups) || !l.Groups[s.Group].HasServed() {
 				return false
 			}
-			if g := &l.Groups[s.Group]; g.Kind != layout.Order || s.Slots.First < g.FirstSlot || s.Slots.End > g.EndSlot {
-				code = schema.CursorInvalidated
-				return true
-			}
+			g := &l.Groups[s.Group]
+			isInvalid = isInvalid || g.Kind != layout.Order || s.Slots.First < g.FirstSlot || s.Slots.End > g.EndSlot
 		}
+		if isInvalid = isInvalid || w.cursor.CutoverHash != 0 && w.cursor.CutoverHash != w.cursor.ComputeCutoverHash(l); isInvalid {
+			return true
+		}
+		w.cursor.CutoverHash = 0
 		w.cursor.FollowSuccessors(l)
+		w.cursor.MergeSegments()
 		return !w.hasFinishedSegment()
-	}) {
-		code = schema.Unavailable
+	})
+	if isFollowed && !isInvalid {
+		return true
 	}
-	if code != schema.OK {
-		w.failPage(code)
+	if isInvalid || w.confirmLayout(current, layout.Order) { // Its cutover is then from a history that the cluster has given up.
+		w.failPage(schema.CursorInvalidated)
 	}
-	return code == schema.OK
+	return false
+}
+
+// finishFeedPage issues no position at the end of a retired group, which would have no evidence of its history.
+func (w *pageWriter) finishFeedPage() (isOK bool) {
+	if !w.followSuccessors() {
+		return false
+	}
+	if hash := w.cursor.ComputeCutoverHash(w.server.getLayout()); hash != 0 && w.server.settings.Load().config.GetTopology().ClusterVersion >= version.Second {
+		w.cursor.CutoverHash = hash
+	}
+	w.finishPage(true)
+	return true
 }
 
 // awaitEvents holds neither a core nor a page's memory. It returns false at waitEnd, and once the client or the server leaves.
@@ -140,6 +146,10 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 		for i := 0; i < fanOut && w.hasSpace(); i++ {
 			index, response := queue[0], &w.Calls[i].Response
 			queue = queue[1:]
+			// The start of the feed is always valid. The gateway has learned of its group's deletion before this handler.
+			if response.Code == schema.CursorInvalidated && len(w.cursor.Positions[index]) == 0 {
+				response.Code = schema.Unavailable
+			}
 			if response.Code == schema.InvalidRequest || response.Code == schema.CursorInvalidated {
 				w.failPage(response.Code)
 				return false, false

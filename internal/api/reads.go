@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/cursor"
@@ -64,8 +65,8 @@ type pageWriter struct {
 }
 
 // startPage parses the query. It returns false after it has set a problem.
-// It completes list, whose cursors are valid only with the same e.request.Filter.
-func (e *exchange) startPage(list cursor.List, appendItem render.AppendFunc) (pageWriter, bool) {
+// It completes list, whose cursors are valid only with the same e.request.Filter. Its groups are those of kind in l.
+func (e *exchange) startPage(l *layout.Layout, kind layout.Kind, list cursor.List, appendItem render.AppendFunc) (pageWriter, bool) {
 	list.ClusterID = fmt.Append(nil, e.server.settings.Load().config.ClusterID)
 	list.Name = fmt.Appendf(nil, "/%s/%s/%s", e.route.operation, e.request.Owner, e.query.Get("group"))
 	if f := e.request.Filter; f != nil {
@@ -80,8 +81,11 @@ func (e *exchange) startPage(list cursor.List, appendItem render.AppendFunc) (pa
 		}
 	}
 	if w.cursor, err = w.list.Parse([]byte(e.query.Get("cursor"))); err != nil {
+		if errors.Is(err, cursor.ErrLaterGroups) && !e.confirmLayout(l, kind) {
+			return w, false
+		}
 		code := schema.InvalidRequest
-		if errors.Is(err, cursor.ErrOtherCluster) || errors.Is(err, cursor.ErrOtherGroups) { // This cluster may be a restored backup of that one.
+		if !errors.Is(err, cursor.ErrInvalid) { // This cluster may be a restored backup of that one.
 			code = schema.CursorInvalidated
 		}
 		w.failPage(code)
@@ -167,7 +171,9 @@ func (e *exchange) serveList(l *layout.Layout, kind layout.Kind, appendItem rend
 	} else if name := e.query.Get("group"); e.query.Has("group") {
 		index := slices.IndexFunc(l.Groups, func(group layout.Group) bool { return group.Name == name && group.Kind == kind && group.HasServed() })
 		if index < 0 {
-			e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))
+			if !strings.HasPrefix(name, kind.String()+"-") || e.confirmLayout(l, kind) {
+				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))
+			}
 			return
 		}
 		groups = []*layout.Group{&l.Groups[index]} // The gateway invalidates the list of a retired one.
@@ -179,7 +185,7 @@ func (e *exchange) serveList(l *layout.Layout, kind layout.Kind, appendItem rend
 	for i := 0; i < len(groups) && len(e.request.Owner) == 0; i++ { // A customer's position is valid in any group.
 		list.StepNumber = max(list.StepNumber, groups[i].Step)
 	}
-	if w, isOK := e.startPage(list, appendItem); isOK {
+	if w, isOK := e.startPage(l, kind, list, appendItem); isOK {
 		w.walkGroups(groups)
 	}
 }

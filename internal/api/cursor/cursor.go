@@ -3,6 +3,7 @@
 // A cursor is unpadded base64url of: a version byte, a hash of the cluster's ID, a group index, length-prefixed positions,
 // and a CRC-32C that also covers the list's name. Version 1 has no hash, and its checksum covers the cluster's ID.
 // Version 3, that of the event feed, has each position's end slot and group before it, so that it survives a change of the groups.
+// Version 4 is that with a CutoverHash after the group index.
 // The checksum detects mistakes; it is no signature, and the groups validate each position.
 package cursor
 
@@ -17,13 +18,16 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const version, feedVersion = 2, 3
+const version, feedVersion, hashedFeedVersion = 2, 3, 4
 
 // ErrInvalid reports a cursor that is damaged, or that another list issued.
 var ErrInvalid = errors.New("was not issued by this list")
 
 // ErrOtherGroups reports a cursor of a whole database that precedes a resize.
 var ErrOtherGroups = errors.New("was issued before a resize")
+
+// ErrLaterGroups reports a cursor of a whole database that follows a resize which the List lacks.
+var ErrLaterGroups = errors.New("was issued after an unknown resize")
 
 // ErrOtherCluster reports a cursor of this list that another cluster issued.
 var ErrOtherCluster = errors.New("was issued by another cluster")
@@ -60,6 +64,8 @@ type Cursor struct {
 	Positions [][]byte
 	// Segments is nil, or tiles the slots of the feed's partition. GroupIndex is then an index in it.
 	Segments []Segment
+	// CutoverHash is 0, or the result of ComputeCutoverHash when the cursor was issued.
+	CutoverHash uint32
 }
 
 func (l *List) computeChecksum(payload []byte) uint32 {
@@ -75,9 +81,13 @@ func (l *List) hashClusterID() uint32 { return crc32.Checksum(l.ClusterID, check
 // Append appends the text of c.
 func (l *List) Append(buffer []byte, c Cursor) []byte {
 	payload := codec.AppendUint(codec.AppendUint([]byte{version}, uint64(l.hashClusterID())), uint64(c.GroupIndex))
+	if c.CutoverHash != 0 {
+		payload[0] = hashedFeedVersion
+		payload = codec.AppendUint(payload, uint64(c.CutoverHash))
+	}
 	for i, position := range c.Positions {
 		if c.Segments != nil {
-			payload[0] = feedVersion
+			payload[0] = max(payload[0], feedVersion)
 			payload = codec.AppendUint(codec.AppendUint(payload, uint64(c.Segments[i].Slots.End)), uint64(c.Segments[i].Group))
 		}
 		payload = codec.AppendBytes(payload, position)
@@ -108,7 +118,7 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	}
 	switch reader.ReadUint8() {
 	case 1:
-	case version, feedVersion:
+	case version, feedVersion, hashedFeedVersion:
 		if reader.ReadUint() != uint64(l.hashClusterID()) {
 			return Cursor{}, ErrOtherCluster
 		}
@@ -117,9 +127,13 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	}
 	groupIndex := reader.ReadUint()
 	groupCount := l.GroupCount
-	if payload[0] == feedVersion {
+	if payload[0] >= feedVersion {
+		var cutoverHash uint32
+		if payload[0] == hashedFeedVersion {
+			cutoverHash = uint32(reader.ReadUint())
+		}
 		c = l.readSegments(&reader)
-		groupCount = len(c.Segments)
+		groupCount, c.CutoverHash = len(c.Segments), cutoverHash
 	} else {
 		for i := range c.Positions {
 			c.Positions[i] = reader.ReadBytes()
@@ -130,6 +144,9 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 		stepNumber = reader.ReadUint()
 	}
 	if reader.Err() == nil && !reader.HasMore() && stepNumber != uint64(l.StepNumber) {
+		if stepNumber > uint64(l.StepNumber) {
+			return Cursor{}, ErrLaterGroups
+		}
 		return Cursor{}, ErrOtherGroups
 	}
 	if reader.Err() != nil || reader.HasMore() || groupIndex >= uint64(groupCount) {
@@ -162,5 +179,5 @@ func (l *List) IsForeignPrefix(text []byte) bool {
 		return false
 	}
 	reader := codec.NewReader(data[1:])
-	return data[0] == 1 || (data[0] == version || data[0] == feedVersion) && reader.ReadUint() != uint64(l.hashClusterID())
+	return data[0] == 1 || version <= data[0] && data[0] <= hashedFeedVersion && reader.ReadUint() != uint64(l.hashClusterID())
 }

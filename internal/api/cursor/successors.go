@@ -2,6 +2,8 @@ package cursor
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -29,6 +31,33 @@ func (c *Cursor) FollowSuccessors(l *layout.Layout) {
 			c.GroupIndex += len(successors) - 1
 		}
 	}
+}
+
+// MergeSegments joins the neighbors that have the same group and position, so that a cursor shrinks with the number of groups.
+func (c *Cursor) MergeSegments() {
+	merged := Cursor{CutoverHash: c.CutoverHash}
+	for i, segment := range c.Segments {
+		if last := len(merged.Segments) - 1; last >= 0 && merged.Segments[last].Group == segment.Group && bytes.Equal(merged.Positions[last], c.Positions[i]) {
+			merged.Segments[last].Slots.End = segment.Slots.End
+		} else {
+			merged.Segments, merged.Positions = append(merged.Segments, segment), append(merged.Positions, c.Positions[i])
+		}
+		if i == c.GroupIndex {
+			merged.GroupIndex = len(merged.Segments) - 1
+		}
+	}
+	*c = merged
+}
+
+// ComputeCutoverHash identifies the cutovers that have created the groups of c, and is 0 without any. A resize that is repeated
+// after a return to older disks has the same group IDs, and a position before a group's first own event has no other evidence.
+func (c *Cursor) ComputeCutoverHash(l *layout.Layout) (hash uint32) {
+	for _, segment := range c.Segments {
+		if id := l.Groups[segment.Group].Cutover.ID; id != 0 {
+			hash = crc32.Update(hash, checksumTable, binary.BigEndian.AppendUint64(nil, id)) | 1
+		}
+	}
+	return hash
 }
 
 // ListSegments returns the parts of slots that each of groups has.

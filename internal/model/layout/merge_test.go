@@ -17,14 +17,14 @@ func changeTimeout(previous *Topology, timeout time.Duration, now time.Time) *To
 func TestMergeKeepsSettingOfLastChange(t *testing.T) {
 	copied, now := newTestTopology(), time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
 	copied.Epoch, copied.ClusterVersion = 2, version.Second
-	lost := changeTimeout(changeTimeout(copied, time.Minute, now), 2*time.Minute, now)
+	lost := changeTimeout(changeTimeout(copied, time.Minute, now), 9*time.Minute, now)
 	current := changeTimeout(copied, time.Hour, now.Add(time.Second))
 	for _, merged := range []*Topology{lost.Merge(current), current.Merge(lost), lost.Merge(current).Merge(lost)} {
 		if merged.Epoch != lost.Epoch || merged.Settings != current.Settings {
 			t.Errorf("the merge is %s, expected the epoch %d and the settings %+v", merged.Encode(), lost.Epoch, current.Settings)
 		}
 	}
-	if next := changeTimeout(current, 2*time.Hour, now.Add(-time.Hour)); current.Merge(next).Settings != next.Settings {
+	if next := changeTimeout(current, 3*time.Minute, now.Add(-time.Hour)); current.Merge(next).Settings != next.Settings {
 		t.Error("the change by a leader whose clock is behind has lost against its predecessor")
 	}
 	copied.ClusterVersion = version.Initial

@@ -77,8 +77,10 @@ func TestIdentifiersAreFrozen(t *testing.T) {
 		cursor.Cursor
 	},
 	) []byte {
+		sample.CutoverHash = 0
 		return sample.Append(nil, sample.Cursor)
 	})
+	golden.AddSamples(values, "cursor.Cursor with CutoverHash", func(sample *cursor.Cursor) []byte { return new(cursor.List).Append(nil, *sample) })
 	golden.Require(t, "identifiers", values)
 }
 
