@@ -36,6 +36,8 @@ type connection struct {
 	socket     *eventloop.Socket
 	element    *list.Element
 	isReleased atomic.Bool
+	// isSocketClaimed is set by the first of adopt and closeUnadopted.
+	isSocketClaimed atomic.Bool
 	// isPlainCheck is set, before adopt, if a connection to a TLS address starts with a HEAD request.
 	isPlainCheck bool
 
@@ -74,10 +76,13 @@ type connection struct {
 }
 
 func (c *connection) adopt(tlsSession *tls.Conn) {
+	if c.isSocketClaimed.Swap(true) {
+		return
+	}
 	w := c.worker
 	var err error
 	c.conn, err = w.loop.Adopt(c.socket, tlsSession, c)
-	if err != nil { // It was evicted, or descriptors have run out.
+	if err != nil { // Descriptors have run out.
 		w.server.listener.releaseConnection(c)
 		return
 	}
@@ -265,9 +270,12 @@ func (c *connection) close() {
 	c.worker.removeConnection(c)
 }
 
-// closeFromOutside is close for goroutines outside the Loop. It also ends a handshake.
-func (c *connection) closeFromOutside() {
+// closeUnadopted is close for any goroutine, and also ends a handshake. It returns false after adopt or an earlier call.
+func (c *connection) closeUnadopted() bool {
+	if c.isSocketClaimed.Swap(true) {
+		return false
+	}
+	_ = c.socket.Close() // Linux releases the descriptor even if this fails.
 	c.worker.server.listener.releaseConnection(c)
-	_ = c.socket.Close() // It fails after Adopt.
-	c.worker.loop.Post(c.close)
+	return true
 }

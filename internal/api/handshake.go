@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -111,33 +112,42 @@ func (s *handshakeSet) closeOldestStalled(now time.Time) {
 	}
 }
 
-// startHandshake blocks like handshakeSet.addConn.
+// startHandshake blocks like handshakeSet.addConn, and until it has a CPU slot. Handshakes in progress therefore wait only for each other.
 func (s *Server) startHandshake(c *connection, config *tls.Config) {
 	conn := &handshakeConn{Conn: c.socket, cpuSlots: s.cpuSlots.handshakes}
 	element := s.handshakes.addConn(conn)
+	conn.cpuSlots <- struct{}{}
 	go func() {
-		session := tls.Server(conn, config)
-		_ = conn.SetDeadline(time.Now().Add(s.timeouts.transfer)) // It fails only on a closed socket, as the handshake then does.
-		conn.cpuSlots <- struct{}{}
-		var firstByte [1]byte
-		_, err := conn.waitForClient(c.socket.PeekInput, firstByte[:])
-		c.isPlainCheck = firstByte[0] == http.MethodHead[0]
-		if c.isPlainCheck {
-			session = nil
-		} else if err == nil {
-			err = session.Handshake()
-		}
-		<-conn.cpuSlots
+		defer func() { <-s.cpuSlots.handshakes }() // It outlasts postAdoption, so that a busy Loop slows the handshakes.
+		session, err := c.runHandshake(conn, config)
 		conn.cpuSlots = nil
 		s.handshakes.removeConn(element)
 		if err != nil {
 			s.logger.Debug("TLS handshake failed", "error", err) // Clients could flood the default log.
-			c.closeFromOutside()
+			c.closeUnadopted()
 			return
 		}
-		c.worker.loop.Post(func() { c.adopt(session) })
+		c.worker.postAdoption(c, session)
 	}()
 }
+
+// runHandshake returns no session for a plain check.
+func (c *connection) runHandshake(conn *handshakeConn, config *tls.Config) (*tls.Conn, error) {
+	_ = conn.SetDeadline(time.Now().Add(c.worker.server.timeouts.transfer)) // It fails only on a closed socket, as the handshake then does.
+	var firstByte [1]byte
+	_, err := conn.waitForClient(c.socket.PeekInput, firstByte[:])
+	if c.isPlainCheck = firstByte[0] == plainCheckByte; c.isPlainCheck || err != nil {
+		return nil, err
+	}
+	if _, isAbandoned := checkAbandonment(c.socket, true); isAbandoned {
+		return nil, io.ErrUnexpectedEOF
+	}
+	session := tls.Server(conn, config)
+	return session, session.Handshake()
+}
+
+// plainCheckByte is the first byte of a HEAD request.
+const plainCheckByte = 'H'
 
 var missingTLS = &protocol.Refusal{Cause: protocol.Malformed, Detail: "this address requires TLS, except for HEAD /healthz and HEAD /readyz"}
 

@@ -60,6 +60,9 @@ type worker struct {
 	shedResponse protocol.Response
 
 	connections []*connection
+	// adoptionSlots has an element for each posted adoption, and for the adoptedCount that await releaseAdoptionSlots.
+	adoptionSlots chan struct{}
+	adoptedCount  int
 	// scheduled has the connections that await updateState, and updating is its spare array.
 	scheduled, updating []*connection
 	// deferredCount counts the scheduled calls of updateConnections, which updateFunction binds once.
@@ -88,7 +91,7 @@ func (u *unsubmittedWork) findGroup(group layout.GroupID) *admission.Work {
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
 	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), index: slices.Index(s.loops, loop)}
-	w.gatewayIndex = w.index
+	w.gatewayIndex, w.adoptionSlots = w.index, make(chan struct{}, maxAdoptionCount)
 	w.exchange.server, w.updateFunction = s, w.updateConnections
 	w.authenticatedMemory.nodeLimit, w.anonymousMemory.nodeLimit = maxHeldBytes, maxAnonymousBytes
 	w.metrics = s.metrics.NewBuffer()

@@ -102,6 +102,9 @@ func (l *Loop) PostponeInput() {
 	l.Wake()
 }
 
+// HasUnreadSockets reports whether more sockets had input than the Loop's last step could read.
+func (l *Loop) HasUnreadSockets() bool { return l.sockets.wasTruncated || len(l.sockets.ready) > 0 }
+
 // Defer runs function at the end of this iteration, after all Loops of the thread have produced their output.
 func (l *Loop) Defer(function func()) { l.deferred = append(l.deferred, function) }
 

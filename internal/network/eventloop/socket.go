@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 // Socket is a TCP connection on its way into a Loop. Until Loop.Adopt it is an ordinary blocking net.Conn, on which a
@@ -56,6 +58,16 @@ func (s *Socket) PeekInput(buffer []byte) (size int, err error) {
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	return max(size, 0), errors.Join(waitErr, os.NewSyscallError("recvfrom", err))
+}
+
+// GetTCPState must precede Loop.Adopt.
+func (s *Socket) GetTCPState() (state rawsocket.TCPState, err error) {
+	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return state, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { state, err = rawsocket.GetTCPState(int(descriptor)) })
+	return state, errors.Join(controlErr, err)
 }
 
 // takeDescriptor closes the net.Conn and returns a duplicate of its descriptor, which the runtime's poller does not watch.
