@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"path/filepath"
 
 	"heathmoor.example/checkoutdb/internal/tools/haproxy"
@@ -32,6 +33,7 @@ func (c *haproxyCommand) Run() error {
 	}
 	text, err := haproxy.Generate(access.Config, haproxy.Options{
 		BindAddress: c.Bind, CertificateFile: c.Certificate, AllowPlainHTTP: c.PlainHTTP, MaxConnectionCount: c.MaxConnections, IsSingleHop: c.SingleHop,
+		Resolver: net.DefaultResolver,
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,8 @@ type Options struct {
 	// IsSingleHop saves a third of the proxy's CPU time. It is off because the requests in flight to a node that dies then
 	// fail; turn it on if every client retries (journal/decisions/api/haproxy.md).
 	IsSingleHop bool
+	// Resolver finds the addresses that the proxy uses if it starts during a DNS outage. If it is nil, no name resolves.
+	Resolver Resolver
 }
 
 func (o Options) validate() error {
@@ -111,9 +113,8 @@ func quoteArgument(text string) (string, error) {
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", nil
 }
 
-func describeNode(clusterConfig *config.Config, member config.Node) (node, error) {
-	// With init-addr, a name that does not resolve does not keep HAProxy from starting.
-	server := member.APIAddress + " init-addr libc,none"
+func describeNode(clusterConfig *config.Config, member config.Node, addressMethods string) (node, error) {
+	server := member.APIAddress + " init-addr " + addressMethods
 	// With only alpn, each request that arrives during a handshake would open a connection of its own.
 	shared := " proto h2"
 	trust, err := clusterConfig.LoadAPITrust(member)
@@ -133,8 +134,10 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 	}
 	var nodes []node
 	nodesByID := make([]node, len(clusterConfig.Nodes))
-	for _, member := range clusterConfig.ListActiveNodes() {
-		described, err := describeNode(clusterConfig, member)
+	members := clusterConfig.ListActiveNodes()
+	addressMethods := listAddressMethods(options.Resolver, members)
+	for i, member := range members {
+		described, err := describeNode(clusterConfig, member, addressMethods[i])
 		if err != nil {
 			return "", err
 		}
@@ -154,6 +157,7 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 		"BindAddress": options.BindAddress, "CertificateFile": options.CertificateFile,
 		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": options.MaxConnectionCount + maxRequestCount,
 		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4,
+		"MaxKeepAliveCount": options.MaxConnectionCount - options.MaxConnectionCount/20, "MaxWaitingCount": options.MaxConnectionCount / 8,
 		"IsSingleHop": options.IsSingleHop, "RouterAddress": getRouterAddress(options.BindAddress),
 		"SlotCount": layout.SlotCount, "InventoryOffset": getSlotOffset(layout.Inventory), "PaymentOffset": getSlotOffset(layout.Payment),
 	})

@@ -36,8 +36,8 @@ func TestHalfClosedClientLosesResponseAsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the status is 200 or 503"), response.StatusCode != http.StatusOK, "got 503 instead of the node's response")
 }
 
-// The Go client opens eight connections to the proxy, and this client one.
-func TestUnavailableGroupOccupiesStreamsAsExpected(t *testing.T) {
+// They must not occupy all. The Go client opens eight connections to the proxy, and this client one.
+func TestUnavailableGroupOccupiesStreams(t *testing.T) {
 	const streamCount = 100
 	var paths sync.Map
 	received := make(chan struct{}, streamCount)
@@ -68,16 +68,12 @@ func TestUnavailableGroupOccupiesStreamsAsExpected(t *testing.T) {
 		requests.Go(func() { _ = readAccount(t.Context(), fmt.Sprint("unavailable-", i)) })
 		waitForSignal(t, received)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // The proxy keeps the others for over 10 s.
 	defer cancel()
-	err := readAccount(ctx, "ann")
-	if !errors.Is(err, context.DeadlineExceeded) {
-		requireNoError(t, err)
-	}
-	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the read succeeds or waits"), err != nil, "a request for an available group got no stream")
+	requireNoError(t, readAccount(ctx, "ann"))
 }
 
-// Each waiting HTTP/1.1 request occupies one of MaxConnectionCount connections.
+// Each waiting HTTP/1.1 request occupies one of MaxConnectionCount connections, until the proxy has told an outage from a stall.
 func TestUnavailableGroupOccupiesConnectionsAsExpected(t *testing.T) {
 	const connectionCount = 20
 	var paths sync.Map
