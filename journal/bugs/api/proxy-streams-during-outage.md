@@ -1,4 +1,4 @@
-# One group's outage blocks a Go client's other checkouts through HAProxy (open)
+# One group's outage blocks a Go client's other checkouts through HAProxy (partly fixed)
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -22,6 +22,21 @@ With more streams, the proxy resent about 20,000 copies/s to the failed group, a
 
 A circuit breaker from slow health checks (no member has led for 5 s) was judged on paper. The streams fill before it opens, it misses a failed payment group, and it would refuse everything for a group that a resize has retired.
 
-**Left to try.** A limit per group on the requests in progress, or a retry budget per group, that an ordinary failover at peak load does not reach.
+**Fix.** A request that is resent at an age of over 4 s shows an outage, and not a stall. For the next 10 s, at most an eighth of the connection limit waits in `slow-retries`, and further requests get 503
+after their first three attempts. That needs no state per group, since a healthy group's requests do not get that old. It also bounds the copies that made the first attempt fail, so a connection now has 1,000 streams.
 
-**Tests.** `TestUnavailableGroupOccupiesStreamsAsExpected` and `TestUnavailableGroupOccupiesConnectionsAsExpected`, both expected failures.
+All order nodes were killed, their clients had a timeout of 30 s, and another client read an account ten times per second on new connections. One run each:
+
+| Checkouts/s | Before | After |
+|---|---|---|
+| 500 | No read succeeds from 8 s on | All 230 succeed |
+| 2,000 | Not run | Few succeed from 2 to 9 s, then 8 to 10 in each second |
+
+The Go client's run with three replica sets was not repeated.
+
+**Still open.** The proxy needs about 5 s to see an outage, so over 800 requests/s fill it until then. A lower threshold would shed the requests of a 2 s stall.
+Each request also still takes its first 750 ms, so about 4,000/s keep it full.
+
+**Cost.** During one group's outage, another group's request that needs a fourth attempt can get 503.
+
+**Tests.** `TestWaitingRequestsAreLimitedInOutageButNotInStall` and `TestUnavailableGroupOccupiesStreams`. `TestUnavailableGroupOccupiesConnectionsAsExpected` is the expected failure of the first seconds.

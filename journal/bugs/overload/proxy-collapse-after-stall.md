@@ -1,0 +1,17 @@
+# After a stall, the plain-HTTP proxy answered almost nothing (N140)
+
+**Found by** an independent tester of retry storms (a model).
+
+**Symptom.** After all nodes were paused for 2 s at 7,000 checkouts/s, almost none committed in time until the load stopped.
+
+**Causes.** Both hops had accept queues of 4,000, which took longer than the clients' 500 ms. And once a fifth of its descriptors are open, HAProxy keeps no idle connection:
+each request then needed a new connection to the second hop, and connections to the nodes needed new handshakes. That went on after a recovery, at 3,700 connections/s.
+
+**Fix.** The accept queue has 512 entries, a thread accepts one connection per poll, the second hop has four listeners, and connections are reused up to 85% of the descriptors
+([options and figures](../../decisions/overload/connection-storms.md)).
+
+A burst also left 3,998 idle connections in the clients' pools, which would lock any other client out. Above 95% of the limit, a response now closes its connection.
+
+**Cost.** A burst of over 512 connections can wait 1 s for a SYN's retransmission.
+
+**Tests.** `TestAcceptQueueIsShorterThanConnectionLimit`, `TestCrowdedProxyReusesConnectionsToNodes`, `TestIdleConnectionsDoNotLockOutNewClient`.
