@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
-	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -82,21 +80,4 @@ func (n *node) closeDisk() (err error) {
 	}
 	n.log.AsyncLog, n.marks = nil, nil
 	return err
-}
-
-func (n *node) restartProcess(cause error) {
-	n.Logger.Error("restarting to finish the repair of a store", "error", cause)
-	n.replaceProcess()
-}
-
-// replaceProcess starts this program again, with the same process ID. It does not return.
-func (n *node) replaceProcess() {
-	n.FlushLog()
-	executable, err := os.Executable()
-	if err == nil {
-		err = syscall.Exec(executable, os.Args, os.Environ())
-	}
-	n.Logger.Error("cannot restart", "error", err)
-	n.FlushLog()
-	os.Exit(1)
 }

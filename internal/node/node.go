@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
 	"sync"
@@ -79,6 +80,8 @@ type node struct {
 	storeError atomic.Pointer[error]
 
 	apiReloads, peerReloads reloadRequests
+	// terminations keeps a SIGINT or SIGTERM for replaceProcess.
+	terminations chan os.Signal
 
 	problems   control.ProblemSet
 	readiness  readinessCache
@@ -91,6 +94,8 @@ type node struct {
 // It returns an error when it learns that another machine runs this node. A node whose groups change restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}, apiReloads: make(reloadRequests), peerReloads: make(reloadRequests)}
+	n.terminations = notifyTerminations()
+	defer signal.Stop(n.terminations)
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
 	apiReloader, peerReloader := newReloader(apiReloadProblem, n.apiReloads), newReloader(peerReloadProblem, n.peerReloads)
 	defer apiReloader.close()
