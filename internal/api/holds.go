@@ -6,7 +6,9 @@ import (
 )
 
 func (e *exchange) startRelease() {
-	e.addSlotCall(schema.ReleaseHold, layout.Order)
+	if e.checkNoFields() {
+		e.addSlotCall(schema.ReleaseHold, layout.Order)
+	}
 }
 
 // finishRelease reports the hold's final status, whichever request has set it.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
@@ -72,7 +73,12 @@ func (e *exchange) finishKeyedWrite() {
 
 // newOutcomeHandler reports the outcome of a checkout or a hold, or mismatchCode if the key belongs to another kind of write.
 func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) handler {
-	return handler{func(e *exchange) { e.addSlotCall(operation, layout.Order) }, func(e *exchange) {
+	start := func(e *exchange) {
+		if operation != schema.Cancel || e.checkNoFields() {
+			e.addSlotCall(operation, layout.Order)
+		}
+	}
+	return handler{start, func(e *exchange) {
 		record, isOK := e.getRecord()
 		if !isOK {
 			return
@@ -83,4 +89,13 @@ func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) han
 		}
 		e.output = render.AppendCheckoutOutcome(e.output, &record)
 	}}
+}
+
+// checkNoFields sets a problem unless the body is empty or an empty object. A client that sends fields expects them to limit the write.
+func (e *exchange) checkNoFields() (isValid bool) {
+	if content := string(bytes.Join(bytes.Fields(e.content), nil)); len(e.fullChunks) > 0 || content != "" && content != "{}" {
+		e.failInvalid(fmt.Sprintf("the body is %.50q, but this endpoint takes no fields", e.content))
+		return false
+	}
+	return true
 }

@@ -66,6 +66,8 @@ func TestInvalidRequestsReachNoGroup(t *testing.T) {
 		{"PATCH /v1/skus/s", `{"purchase_limit":-1}`, "purchase_limit must be an integer from 0"},
 		{"POST /v1/skus", `{"skus":[{"sku":"a","price":1,"stock":1},{"sku":"b","price":1}]}`, "skus[1] lacks"},
 		{"POST /v1/checkouts/batch", formatBatch("a") + "x", "not valid JSON"},
+		{"POST /v1/customers/c/checkouts/key/cancel", `{"lines":[]}`, "takes no fields"},
+		{"POST /v1/holds/" + formatHoldID("c") + "/release", `{"lines":[{"sku":"a","quantity":1}]}`, "takes no fields"},
 		{"GET /v1/skus?limit=10001", "", "limit must be an integer from 1 to 10000"},
 	} {
 		f.send(test[0], test[1]).expectResponse(400, `"code":"invalid_request"`, test[2])
@@ -139,4 +141,8 @@ func TestBulkRowsAreDeduplicatedAndPartitioned(t *testing.T) {
 	})
 	f.send("POST /v1/accounts", body).expectResponse(503, "only some rows")
 	f.send("POST /v1/skus", `{"skus":[{"sku":"s","price":1,"stock":1}]}`).expectResponse(429)
+}
+
+func formatHoldID(customer string) string {
+	return schema.HoldID(schema.NewOrderID([]byte(customer), schema.AttemptID{Term: 1, Sequence: schema.MinSequence})).String()
 }
