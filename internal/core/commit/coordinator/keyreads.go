@@ -11,7 +11,8 @@ import (
 
 // A decline takes effect at its vote, so its key must not read as unused after the cause has ended. For a customer's key,
 // the commit that ends the cause follows the decline in this log. A SKU also changes through other groups, so the read of
-// an adjustment's key waits for the attempt whose vote may precede it.
+// an adjustment's key waits for the attempt whose vote may precede it. That includes a commit, which a read of the SKU
+// orders at its vote too.
 
 const (
 	// maxKeyReadWait exceeds a request's timeout. A gateway whose client still waits sends the read again.
@@ -41,7 +42,7 @@ func (l *leader) deferKeyRead(r *storeRead, encoded []byte) (isDeferred bool) {
 	}
 	l.scheduler.ObserveKeyRead(&t.Transaction)
 	a := l.attempts.Find(t.lastSequence)
-	if a == nil || a.GetPhase() != twophase.Voting && !liveness.IsRequired(a.Code) {
+	if a == nil || a.GetPhase() != twophase.Voting && a.Code != schema.OK && !liveness.IsRequired(a.Code) {
 		return false
 	}
 	index := slices.IndexFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool { return d.sequence == a.Sequence })

@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
@@ -34,7 +35,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 		l.maintainer.Propose(l.now, l.proposer, &action)
 	}
 	l.maintainer.RespondWithState(l.proposer, l.state.History, caller, &action, func(result *schema.GroupState) {
-		result.PendingCount, result.Losses = uint64(l.countTransactions()), l.losses
+		result.PendingCount, result.Losses = uint64(l.countPossibleWrites()), l.losses
 		for _, s := range l.streams {
 			if s.IsPayment() {
 				result.CommitCount += l.digests.GetDigest(s.group).Count
@@ -52,6 +53,19 @@ func (l *leader) refuseStoppedWrite(t *transaction, code schema.Code) {
 }
 
 func (l *leader) countTransactions() int { return l.transactions.Len() + len(l.creations) }
+
+// countPossibleWrites omits the lookups of a group whose writes are stopped, each of which ends with a replay or a refusal.
+func (l *leader) countPossibleWrites() int {
+	count := l.countTransactions()
+	if l.maintainer.Mode == schema.ReadOnly {
+		for t := range l.transactions.All() {
+			if t.GetState() == scheduler.LookingUp {
+				count--
+			}
+		}
+	}
+	return count
+}
 
 // startBarrier puts all attempts so far into the backup with epoch, and all later ones outside it. Those that are still
 // voting are retried, since their next vote could depend on another coordinator's commit from after its barrier.

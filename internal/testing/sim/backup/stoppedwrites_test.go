@@ -100,3 +100,21 @@ func TestCreationThatOutlivesLeadershipDoesNotCountItsRowsAsExisting(t *testing.
 		}
 	})
 }
+
+func TestReplayLeavesStoppedGroupIdle(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.AwaitOutcome(s.Send(s.NewCardCheckout("key", sim.AvailableLine)), schema.OK)
+		finishRead := s.StallNextRead(0)
+		stopped := s.Maintain(sim.OrderGroup, schema.Maintenance{Action: schema.StopWrites})
+		store := s.GetLeader(sim.OrderGroup).Process.Stores[sim.OrderGroup]
+		store.ShouldDefer = func() bool { return true }
+		replay := s.Send(s.NewCardCheckout("key", sim.AvailableLine))
+		s.RunFor(20 * time.Millisecond)
+		store.ShouldDefer = func() bool { return false }
+		sim.RequireEqual("the number of pending transactions", s.Maintain(sim.OrderGroup, schema.Maintenance{Action: schema.GetState}).PendingCount, 0)
+		sim.RequireEqual("whether the replay has an answer before its read", replay.Answer != nil, false)
+		finishRead()
+		s.AwaitOutcome(replay, schema.OK)
+		s.Maintain(sim.OrderGroup, schema.Maintenance{Action: schema.ResumeWrites, Number: stopped.ModeVersion})
+	})
+}

@@ -142,3 +142,18 @@ func countResponses(m message.Message, code schema.Code) (count int) {
 	}
 	return count
 }
+
+// A read of the SKU can already have the adjustment, which is therefore ordered before any later patch.
+func TestAdjustmentKeyReadWaitsForConcludedCommit(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		leader := s.GetLeader(sim.OrderGroup)
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Decisions: true})
+		removal := s.Send(newRemoval(s, sim.SKUName, "removal", 1))
+		s.RunFor(20 * time.Millisecond)
+		read := s.SubmitAt(s.Client, sim.OrderGroup, newAdjustmentRead(removal))
+		s.RunFor(100 * time.Millisecond)
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{})
+		sim.RequireEqual("the code of the key's read", read().Code, schema.OK)
+		s.AwaitOutcome(removal, schema.OK)
+	})
+}
