@@ -70,6 +70,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [One admission mechanism](decisions/overload/admission.md)
 - [The backlog after a failure at peak](decisions/overload/backlog-after-failure.md)
+- [Queues of new connections are bounded by time](decisions/overload/connection-storms.md)
 - [One control loop at the gateway](decisions/overload/control-loop.md)
 - [Load shedding](decisions/overload/overload.md)
 
@@ -201,6 +202,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)
+- [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 
@@ -249,12 +251,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A malformed header got 503 through HAProxy](bugs/api/proxy-resent-malformed-header.md)
 - [HAProxy retried a failed connection at the same leader](bugs/api/proxy-retried-refused-leader.md)
 - [One client that stopped reading blocked other clients' lists](bugs/api/proxy-stalled-reader.md)
+- [An HAProxy that started during a DNS outage answered 503 for ever (N151)](bugs/api/proxy-started-during-dns-outage.md)
 - [`--max-connections` also limited requests](bugs/api/proxy-stream-limit.md)
-- [One group's outage blocks a Go client's other checkouts through HAProxy (open)](bugs/api/proxy-streams-during-outage.md)
+- [One group's outage blocks a Go client's other checkouts through HAProxy (partly fixed)](bugs/api/proxy-streams-during-outage.md)
 - [`Upgrade: h2c` got 503 through HAProxy](bugs/api/proxy-upgrade-header.md)
 - [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
 - [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
 - [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
+- [With `--single-hop`, a paused storefront failed other clients' lookups (N163)](bugs/api/single-hop-lookup-stall.md)
 - [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md) (superseded)
 - [During a healthy resize, the status page advised `recover-quorum` (part of N165)](bugs/api/status-page-advised-recover-quorum.md)
 - [With TLS, an orderly HTTP/1.1 close did not cancel the request (N105)](bugs/api/tls-close-kept-request.md)
@@ -389,14 +393,18 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/overload
 
+- [A node only accepted and evicted connections, which took its storage's descriptors (N141, U23)](bugs/overload/accept-livelock.md)
 - [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
 - [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
 - [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
+- [After a stall, a node with TLS completed no handshake (N139)](bugs/overload/handshakes-for-departed-clients.md)
 - [A lost request waited for its timer after its leader had returned](bugs/overload/late-resend-after-short-cut.md)
 - [With a round trip over 1 s, every copy of a request expired](bugs/overload/long-round-trip-expired-every-copy.md)
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [After a stall, the plain-HTTP proxy answered almost nothing (N140)](bugs/overload/proxy-collapse-after-stall.md)
+- [One failover stopped all checkouts through `haproxy --certificate` (N138)](bugs/overload/proxy-tls-collapse.md)
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
@@ -588,6 +596,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/topology
 
+- [Cursors were judged by a stale layout, or not by their history (N111, N122, N160)](bugs/topology/cursors-of-other-layouts.md)
 - [Restarts and `--can-stop` disagreed about who votes (N150, N153)](bugs/topology/definitions-of-voting.md)
 - [Five unmounted volumes formed a resize's new group again (N121)](bugs/topology/empty-disks-created-target.md)
 - [A freed node that replaced a member exited on every start (N149)](bugs/topology/freed-node-exited-when-bound.md)
