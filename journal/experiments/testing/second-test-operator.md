@@ -24,7 +24,7 @@ Random sequences found all but the second. With one client and five backups, the
 `operator_sequences.py` runs the commands under load, or on an idle cluster. Each client of `history_checker.py` owns its customers and SKUs, so a model predicts every commit and decline.
 After each step, it compares balances, stock, prices, orders, charges, holds, replays and each customer's feed, and runs `audit`. A restored point must be a prefix of each history, in real-time order.
 
-67 sequences completed over 470 steps, with about 119,000 writes and 62,000 replays. Four ended at the finds above, and three at a port that a leftover node of the harness held.
+67 sequences ran over 470 steps, with about 119,000 writes and 62,000 replays, and 60 passed. Four ended at the finds above, and three at a port that a leftover node of the harness held.
 After the first find, backups of resized clusters went to new directories (`FULL_BACKUPS=1`), so incremental ones after a resize had little coverage.
 
 | Step | At least |
