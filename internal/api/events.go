@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/cursor"
 	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -196,4 +197,16 @@ func (e *exchange) hasForeignFeedCursor(target string) bool {
 	query, _ := url.ParseQuery(encodedQuery) // It omits a parameter that is cut within an escape.
 	list := cursor.List{ClusterID: []byte(e.server.settings.Load().config.ClusterID)}
 	return isFeed && list.IsForeignPrefix([]byte(query.Get("cursor")))
+}
+
+// computeMaxHeadSize leaves room for a cursor of the feed. That can have a segment for each order group that has ever served,
+// and a resize can add one for every five nodes.
+func computeMaxHeadSize(c *config.Config) int {
+	segmentCount := len(c.Nodes) / layout.ReplicaCount
+	for i := range c.Layout.Groups {
+		if c.Layout.Groups[i].Kind == layout.Order {
+			segmentCount++
+		}
+	}
+	return 8<<10 + 32*segmentCount
 }

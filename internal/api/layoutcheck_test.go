@@ -110,3 +110,11 @@ func TestFeedCursorShrinksWithItsGroups(t *testing.T) {
 		t.Errorf("the cursor of one group is %s, expected a shorter one than %s of three groups", after, before)
 	}
 }
+
+func TestHeadLimitStillCoversCursorOfReplacedGroups(t *testing.T) {
+	f := newFixture(t, respondWithEmptyPage)
+	f.mergeGroups(layout.Order, 1, version.Second)
+	if before, after := computeMaxHeadSize(f.config), computeMaxHeadSize(f.server.settings.Load().config); after < before {
+		t.Errorf("the limit is %d bytes after a merge of three groups, expected at least the earlier %d", after, before)
+	}
+}

@@ -177,8 +177,7 @@ func newServer(options Options) (*Server, error) {
 func (s *Server) serve(socket net.Listener, connectionLimit int) {
 	s.listener = &listener{TCPListener: socket.(*net.TCPListener), server: s, limit: connectionLimit, evictionSlots: make(chan struct{}, maxEvictionCount)}
 	limits := protocol.Limits{
-		// An event cursor grows with the number of order groups, of which a resize can add one for every five nodes.
-		MaxHeadSize: 8<<10 + 32*max(len(s.getLayout().ListGroups(layout.Order)), len(s.settings.Load().config.Nodes)/layout.ReplicaCount),
+		MaxHeadSize: computeMaxHeadSize(s.settings.Load().config),
 		ReadTimeout: s.timeouts.read, TransferTimeout: s.timeouts.transfer,
 	}
 	for _, loop := range s.loops {

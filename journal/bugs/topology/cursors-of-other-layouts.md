@@ -11,7 +11,7 @@
 Asking the metadata leader for the current layout was rejected: it learns of a cutover after the nodes, and can be down.
 Putting the cutover's ID into the group's position would have made a leader of the previous release read it as the start of the feed.
 
-**Tests.** `TestNodeWithEarlierLayoutRefusesOnlyWhatItsGroupsRefute`, `TestFeedCursorOfAnotherCutoverIsInvalidated`, `TestFeedCursorShrinksWithItsGroups`.
+**Tests.** `TestNodeWithEarlierLayoutRefusesOnlyWhatItsGroupsRefute`, `TestFeedCursorOfAnotherCutoverIsInvalidated`, `TestFeedCursorShrinksWithItsGroups`, `TestHeadLimitStillCoversCursorOfReplacedGroups`.
 
 **Cost.** Up to seven more characters in a cursor after a resize, from cluster version 2 on. A cursor that was issued before then keeps its weakness until its next page.
 An unknown group or step costs one read per group.
