@@ -76,31 +76,54 @@ var (
 	// lastIDPrefix precedes only the ID as of the checkpoint.
 	lastIDPrefix = []byte{0x80, 0, 1}
 	chainPrefix  = []byte{0x80, 0, 2}
+	// missingPointsPrefix precedes the missing points, if there are any, and then chainPrefix.
+	missingPointsPrefix = []byte{0x80, 0, 3}
 )
 
 // checkpointMetadata is the replicated state that is not in the store.
 type checkpointMetadata struct {
-	chain         historyChain
-	peerPositions map[layout.GroupID]HistoryPoint
-	machine       []byte
+	chain                        historyChain
+	peerPositions, missingPoints map[layout.GroupID]HistoryPoint
+	machine                      []byte
+}
+
+func appendPeerPoints(buffer []byte, points map[layout.GroupID]HistoryPoint) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(points)))
+	for _, group := range slices.Sorted(maps.Keys(points)) {
+		buffer = points[group].Append(codec.AppendUint(buffer, uint64(group)))
+	}
+	return buffer
+}
+
+func readPeerPoints(reader *codec.Reader, points map[layout.GroupID]HistoryPoint) {
+	for range reader.ReadCount() {
+		group := layout.GroupID(reader.ReadUint())
+		points[group] = ReadHistoryPoint(reader)
+	}
 }
 
 func (m checkpointMetadata) encode() []byte {
-	buffer := codec.AppendUint(slices.Clone(chainPrefix), uint64(len(m.chain)))
+	var buffer []byte
+	if len(m.missingPoints) > 0 {
+		buffer = appendPeerPoints(slices.Clone(missingPointsPrefix), m.missingPoints)
+	}
+	buffer = codec.AppendUint(append(buffer, chainPrefix...), uint64(len(m.chain)))
 	for _, point := range m.chain {
 		buffer = point.Append(buffer)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(m.peerPositions)))
-	for _, group := range slices.Sorted(maps.Keys(m.peerPositions)) {
-		buffer = m.peerPositions[group].Append(codec.AppendUint(buffer, uint64(group)))
-	}
+	buffer = appendPeerPoints(buffer, m.peerPositions)
 	buffer = codec.AppendUint(buffer, 0) // the size of a retired list
 	return append(buffer, m.machine...)
 }
 
 // decodeMetadata takes the metadata of a checkpoint at index.
 func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
-	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, encoded}
+	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, map[layout.GroupID]HistoryPoint{}, encoded}
+	if rest, hasMissingPoints := bytes.CutPrefix(encoded, missingPointsPrefix); hasMissingPoints {
+		reader := codec.NewReader(rest)
+		readPeerPoints(&reader, m.missingPoints)
+		encoded = reader.PeekRest()
+	}
 	if rest, hasID := bytes.CutPrefix(encoded, lastIDPrefix); hasID {
 		m.chain[0], m.machine = HistoryPoint{Index: index, ID: byteOrder.Uint64(rest)}, rest[historyIDSize:]
 	} else if rest, hasChain := bytes.CutPrefix(encoded, chainPrefix); hasChain {
@@ -109,10 +132,7 @@ func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
 		for i := range m.chain {
 			m.chain[i] = ReadHistoryPoint(&reader)
 		}
-		for range reader.ReadCount() {
-			group := layout.GroupID(reader.ReadUint())
-			m.peerPositions[group] = ReadHistoryPoint(&reader)
-		}
+		readPeerPoints(&reader, m.peerPositions)
 		for range reader.ReadCount() {
 			reader.ReadUint() // Earlier releases listed the peers of their command.RollbackReport.
 		}

@@ -92,7 +92,12 @@ func TestFormatsAreFrozen(t *testing.T) {
 	recorder.AddPayload(values, "LeaderHint")
 
 	golden.AddAppended(values, "recovery.Report", (*recovery.Report).Append)
-	golden.AddSamples(values, "replication.checkpointMetadata", (*checkpointMetadata).encode)
+	golden.AddSamples(values, "replication.checkpointMetadata", func(m *checkpointMetadata) []byte {
+		m.missingPoints = nil
+		return m.encode()
+	})
+	golden.AddSamples(values, "replication.checkpointMetadata with missingPoints", (*checkpointMetadata).encode)
+	values.Add("replication.missingPoint", encodeMissingPoint(11, HistoryPoint{12, 13, 14}))
 	values.Add("replication.historyEntry", encodeHistoryEntry(11, 12))
 	// Any S2 block is valid, so only the prefix and the decoded commands are frozen.
 	entry := new(entryEncoder).encodeEntry(codec.AppendBytes(nil, slices.Repeat([]byte{1, 2, 3}, 1<<16)))

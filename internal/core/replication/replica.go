@@ -86,9 +86,9 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
-	// chain and peerPositions are replicated; see history.go and History.
-	chain         atomic.Pointer[historyChain]
-	peerPositions map[layout.GroupID]HistoryPoint
+	// chain, peerPositions and missingPoints are replicated; see history.go and History.
+	chain                        atomic.Pointer[historyChain]
+	peerPositions, missingPoints map[layout.GroupID]HistoryPoint
 
 	unsavedBytes       int
 	checkpointAt       time.Time
@@ -134,7 +134,7 @@ func (r *Replica) adoptCheckpoint() {
 	r.appliedIndex.Store(r.applied.Index) // hasOtherEntries needs this before the chain.
 	r.chain.Store(&metadata.chain)
 	r.statusMutex.Unlock()
-	r.peerPositions = metadata.peerPositions
+	r.peerPositions, r.missingPoints = metadata.peerPositions, metadata.missingPoints
 }
 
 // restoreMachine is not part of NewReplica, because Restore reads rows, and their repair needs a running node.
@@ -263,6 +263,8 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		}
 		switch {
 		case len(encoded) == 0:
+		case encoded[0] == command.MissingPoint:
+			r.applyMissingPoint(encoded)
 		case encoded[0] != command.History:
 			r.machine.Apply(now, encoded)
 		case !r.applyHistory(entry, encoded):
@@ -318,7 +320,7 @@ func (r *Replica) GetMachine() StateMachine { return r.machine }
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return checkpointMetadata{r.getChain(), r.peerPositions, r.machine.EncodeMetadata()}.encode()
+	return checkpointMetadata{r.getChain(), r.peerPositions, r.missingPoints, r.machine.EncodeMetadata()}.encode()
 }
 
 // hasLaterRows reports whether the store has rows of entries that are not applied yet.

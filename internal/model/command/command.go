@@ -75,3 +75,7 @@ const SwapTopology byte = 1
 
 // History has the previous and the new history ID. The replica of any group applies it, and not its state machine.
 const History byte = 254
+
+// MissingPoint has a peer's group, and the replication.HistoryPoint of an entry which that peer has shown this log to lack.
+// The replica applies it, and not its state machine.
+const MissingPoint byte = 253

@@ -60,6 +60,7 @@ var registry = []Definition{
 	{Type: SwapTopology, Name: "SwapTopology", Kinds: metadataKinds, Since: version.Initial},
 
 	{Type: History, Name: "History", Kinds: allKinds, Since: version.Initial},
+	{Type: MissingPoint, Name: "MissingPoint", Kinds: dataKinds, Since: version.Second},
 }
 
 // Find returns the definition of a command type in a kind of group.

@@ -33,7 +33,5 @@ wait stayed, and rightly: the old history would overwrite such a disk. The issue
 
 **Stored logs.** A disk on which the previous release had verified such a copy, without its peers' confirmation, opens as rolled back.
 
-**Not changed.** A loss that a peer has proven ends when all peers match again, as when the other database returns to the same copy
-later. Making it permanent was rejected: a peer on disks of an abandoned history would then disable the latest disks for good.
-It takes a reboot of the peers onto the copy, after which the cluster equals one that returned to it at once; without the reboot their
-marks refuse it (`TestProvenLossEndsOnlyWithLastEvidenceOfLostWrites`).
+**A proven loss.** One that a peer had proven used to end when the other database returned to the same copy later. A permanent verdict was rejected here,
+because a peer on disks of an abandoned history would disable the latest disks for good. The rolled-back group now [logs the missing position](../../bugs/recovery/proven-rollback-cleared-itself.md), unless its accuser lacks one too.

@@ -63,14 +63,19 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 		s.matched = nil
 		s.sendComparison(from, comparison)
 	}
-	if l := s.leader; l.reconciliation.AddComparison(s.group, comparison) {
+	l := s.leader
+	if l.reconciliation.AddComparison(s.group, comparison) {
 		l.proposer.Propose(codec.AppendUint([]byte{command.CoordinatorReconciled}, l.proposer.GetTerm()))
+	}
+	if l.reconciliation.IsBehind(s.group) {
+		l.state.History.ProposeMissingPoint(s.group, opening.PeerPosition)
 	}
 }
 
 func (s *outgoingStream) compareEvidence(participant reconcile.Evidence) reconcile.Comparison {
 	l := s.leader
-	own := reconcile.NewEvidence(l.state.History, &l.maintainer.MaintenanceState, *l.digests.GetDigest(s.group), s.positions.latest, participant.PeerPosition)
+	compared := l.state.History.SelectComparedPoint(s.group, participant.PeerPosition)
+	own := reconcile.NewEvidence(l.state.History, &l.maintainer.MaintenanceState, *l.digests.GetDigest(s.group), s.positions.latest, compared)
 	return reconcile.Compare(own, participant)
 }
 

@@ -44,7 +44,8 @@ func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 
 func (p *Participant) getEvidence(coordinator layout.GroupID) reconcile.Evidence {
 	history, digest := p.state.History, p.prepares.peekSource(coordinator).digest
-	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, digest, history.GetPeerPosition(coordinator), p.getStreamView(coordinator).knownPosition)
+	compared := history.SelectComparedPoint(coordinator, p.getStreamView(coordinator).knownPosition)
+	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, digest, history.GetPeerPosition(coordinator), compared)
 }
 
 func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {
@@ -66,12 +67,22 @@ func (p *Participant) receiveComparison(reader *codec.Reader) {
 	if view := p.getStreamView(header.Group); view.knownPosition.Index < position.Index {
 		view.knownPosition = position
 	}
-	if comparison.IsMatch() && !p.state.History.ContainsPoint(position) {
+	if comparison.IsMatch() && !p.state.History.ContainsPoint(p.state.History.SelectComparedPoint(header.Group, position)) {
 		return // This leader may only be deposed. Its next request makes the coordinator open a new stream.
 	}
 	if p.leader.reconciliation.AddComparison(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{command.ParticipantReconciled}, p.leader.proposer.GetTerm()))
 	}
+	if p.leader.reconciliation.IsBehind(header.Group) && p.confirmsLoss(header.Group, comparison, position) {
+		p.state.History.ProposeMissingPoint(header.Group, position)
+	}
+}
+
+// confirmsLoss reports whether this replica lacks what a comparison says. A delayed one can be that of disks which have been replaced since.
+func (p *Participant) confirmsLoss(coordinator layout.GroupID, comparison reconcile.Comparison, position replication.HistoryPoint) bool {
+	s := p.prepares.peekSource(coordinator)
+	return !p.state.History.ContainsPoint(position) || s.digest.Count+uint64(len(s.listPending())) < comparison.Coordinator.Count ||
+		comparison.ParticipantLoss == reconcile.MissingRestore && p.maintainer.BackupID == 0
 }
 
 // ListProblems implements replication.ProblemReporter.

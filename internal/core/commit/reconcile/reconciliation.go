@@ -59,6 +59,13 @@ func (r *Reconciliation) HasLostCommits() bool {
 	return false
 }
 
+// IsBehind reports whether peer proves that this group was rolled back, and lacks nothing that this group knows of it.
+// A peer on disks of an abandoned history fails the second condition, so its knowledge is no evidence of a loss.
+func (r *Reconciliation) IsBehind(peer layout.GroupID) bool {
+	c, isCoordinator := r.mismatches[peer], r.group.Kind == layout.Order
+	return c.hasCoordinatorLoss() == isCoordinator && c.hasParticipantLoss() != isCoordinator
+}
+
 // GetRefusal returns the code with which the leader must answer every request, or schema.OK if it may serve.
 func (r *Reconciliation) GetRefusal() schema.Code {
 	switch {

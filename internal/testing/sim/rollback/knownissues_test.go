@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
@@ -43,5 +45,41 @@ func TestLaggingLatestDiskThatReturnsFirstNeedsErasureAsExpected(t *testing.T) {
 		}
 		sim.RequireEqual("the balance", sim.DecodeRowState(s.Execute(s.NewRead(sim.PaymentGroup))).Quantity, sim.InitialBalance-2*sim.UnitPrice)
 		knownissue.ExpectFailure(t, knownissue.Deterministic, isWaiting, "the latest disks served only after one of them was erased")
+	})
+}
+
+// Two members of each set are down from before the copy, so no disk has anything from after it; see docs/concepts/fault-model.md.
+func TestOldDisksBesideStoppedMembersLoseCheckoutAsExpected(t *testing.T) {
+	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+		groups, stoppedCount := []layout.GroupID{sim.OrderGroup, sim.PaymentGroup}, layout.ReplicaCount-sim.QuorumSize
+		var running []*sim.Node
+		for _, group := range groups {
+			members := s.ListMembers(group)
+			running = append(running, members[stoppedCount:]...)
+			for _, n := range members[:stoppedCount] {
+				n.StopProcess(false)
+			}
+		}
+		s.RunFor(2 * time.Second)
+		copies := map[*sim.Node]sim.DiskImage{}
+		for _, n := range running {
+			copies[n] = n.Disk.Clone()
+		}
+		s.RunFor(2 * time.Second)
+		acknowledged := s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
+		s.RunFor(2 * time.Second)
+		s.HasSeveralHistories = true
+		for _, n := range running {
+			swapDisk(n, copies[n], true)
+		}
+		s.HealFaults()
+		retry := s.Send(s.NewCheckout("key", 1))
+		s.RunFor(10 * time.Second)
+		isLost := false
+		if retry.Answer != nil {
+			repeated := s.AwaitOutcome(retry, schema.OK)
+			isLost = repeated.GetOrderID() != acknowledged.GetOrderID()
+		}
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isLost, "the retry of an acknowledged checkout has created a second order")
 	})
 }

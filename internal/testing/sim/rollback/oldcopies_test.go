@@ -121,24 +121,63 @@ func TestPeersJudgeUnmarkedDiskBesideFourGivenUpOldOnes(t *testing.T) {
 }
 
 // An operator returns to a consistent copy one database at a time. It serves once no disk and no mark shows a later write.
+// A disk that has been shown the loss is such evidence, until it returns to the copy again.
 func TestProvenLossEndsOnlyWithLastEvidenceOfLostWrites(t *testing.T) {
-	for _, isReboot := range []bool{false, true} {
-		sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
-			copies := s.CopyCluster()
-			lost := s.AwaitOutcome(s.Send(s.NewCheckout("lost", 1)), schema.OK)
-			s.ClearFaultsAndWaitForRecovery()
-			s.RestoreGroups(copies[sim.OrderGroup], copies[sim.InventoryGroup])
-			requireRollbackReport(s, sim.OrderGroup)
-			s.RestoreDisks(isReboot, []sim.GroupCopy{copies[sim.PaymentGroup]})
-			if !isReboot {
+	for _, first := range []layout.GroupID{sim.OrderGroup, sim.PaymentGroup} {
+		for _, isReboot := range []bool{false, true} {
+			sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+				copies := s.CopyCluster()
+				firstSet, secondSet := []sim.GroupCopy{copies[sim.OrderGroup], copies[sim.InventoryGroup]}, []sim.GroupCopy{copies[sim.PaymentGroup]}
+				if first == sim.PaymentGroup {
+					firstSet, secondSet = secondSet, firstSet
+				}
+				repeatedCopies := s.CopyCluster()
+				lost := s.AwaitOutcome(s.Send(s.NewCheckout("lost", 1)), schema.OK)
+				s.ClearFaultsAndWaitForRecovery()
+				s.RestoreGroups(firstSet...)
+				requireRollbackReport(s, first)
+				s.RunFor(time.Second)
+				s.RestoreDisks(isReboot, secondSet)
 				for _, group := range sim.ScenarioGroups {
 					requireRefusal(s, s.NewRead(group))
 				}
-				return
+				if !isReboot {
+					return
+				}
+				s.RestartNodes(true, s.ListOtherNodes([]*sim.Node{s.Client})...)
+				requireRefusal(s, s.NewRead(first))
+				requireRollbackReport(s, first)
+				s.RestoreGroups(repeatedCopies...)
+				order := s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
+				sim.RequireEqual("whether the order has the lost order's ID", order.GetOrderID() == lost.GetOrderID(), false)
+				s.RequireSold(1)
+			})
+		}
+	}
+}
+
+// The peer's abandoned disks know entries that the latest ones lack, but they lack later entries of their own group too.
+func TestAbandonedPeerLeavesNoEvidenceOnLatestDisks(t *testing.T) {
+	for _, groups := range [][]layout.GroupID{{sim.OrderGroup, sim.InventoryGroup}, {sim.PaymentGroup}} {
+		sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+			copyGroups := func() (copies []sim.GroupCopy) {
+				all := s.CopyCluster()
+				for _, group := range groups {
+					copies = append(copies, all[group])
+				}
+				return copies
 			}
-			s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
-			order := s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
-			sim.RequireEqual("whether the order has the lost order's ID", order.GetOrderID() == lost.GetOrderID(), false)
+			common := s.CopyCluster()
+			s.ExecuteCheckouts("abandoned", 3)
+			s.RunFor(2 * time.Second)
+			abandoned := copyGroups()
+			s.RestoreGroups(common...)
+			s.ExecuteCheckouts("current", 1)
+			latest := copyGroups()
+			s.RestoreGroups(abandoned...)
+			s.RunUntil("a mismatch", func() bool { return describeRollback(s, sim.OrderGroup) != "" })
+			requireRefusal(s, s.NewRead(sim.OrderGroup))
+			s.RestoreGroups(latest...)
 			s.RequireSold(1)
 		})
 	}
