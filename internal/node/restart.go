@@ -4,14 +4,21 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"unsafe"
 )
-
-var terminationSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
 
 func notifyTerminations() chan os.Signal {
 	terminations := make(chan os.Signal, 1)
-	signal.Notify(terminations, terminationSignals...)
+	signal.Notify(terminations, syscall.SIGINT, syscall.SIGTERM)
 	return terminations
+}
+
+// removeHandler differs from signal.Reset, which leaves the runtime's handler installed.
+func removeHandler(number syscall.Signal) {
+	const signalSetSize = 8
+	var defaultAction [4]uint64
+	// It fails only for an invalid argument.
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0)
 }
 
 // waitForSignalDelivery relies on signal.Stop, which returns only when no signal is on its way to a channel.
@@ -29,8 +36,9 @@ func (n *node) restartProcess(cause error) {
 // replaceProcess starts this program again, with the same process ID, unless it was told to stop. It does not return.
 func (n *node) replaceProcess() {
 	n.FlushLog()
-	// An exec discards a signal that the runtime has taken. After Reset, a further one ends the process.
-	signal.Reset(terminationSignals...)
+	// An exec discards a signal that any thread's handler has taken, so from here on the kernel must end the process itself.
+	removeHandler(syscall.SIGINT)
+	removeHandler(syscall.SIGTERM)
 	waitForSignalDelivery()
 	if len(n.terminations) > 0 {
 		os.Exit(0)
