@@ -12,6 +12,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -41,6 +42,10 @@ type connection struct {
 	// isPlainCheck is set, before adopt, if a connection to a TLS address starts with a HEAD request.
 	isPlainCheck bool
 
+	// mayHideClose and nextProbe are for probeClient.
+	mayHideClose atomic.Bool
+	nextProbe    atomic.Pointer[gateway.ClientProbe]
+
 	// The other fields belong to the worker's Loop.
 	conn *eventloop.Conn
 	// session is nil until ALPN or the first bytes, which prefix collects, have selected the protocol.
@@ -49,6 +54,9 @@ type connection struct {
 	arrivals arrivalLog
 	// livenessCheckedAt is the start of the last probe that the client has answered for a delayedWrite.
 	livenessCheckedAt time.Time
+	// probe awaits the acknowledgment of the byte that was sent at probedAt.
+	probe    *gateway.ClientProbe
+	probedAt time.Time
 	// steadySince is the end of the last stall: a time over maxUnprobedAge in which no input arrived, or none was read.
 	steadySince time.Time
 	// lastArrival is the earliest arrival of the last input.
@@ -171,6 +179,7 @@ func (c *connection) HandleEnd(err error) {
 		c.close()
 		return
 	}
+	c.setMayHideClose(true)
 	c.session.EndInput()
 	c.scheduleStateUpdate()
 }
@@ -212,7 +221,9 @@ func (c *connection) updateState(now time.Time) {
 	if backlogSize > maxUnsentBytes { // The client's own reading delays its input.
 		c.lateSince = time.Time{}
 	}
-	c.conn.SetReadPaused(c.isThrottled || state.IsInputFull || backlogSize > maxUnsentBytes)
+	isPaused := c.isThrottled || state.IsInputFull || backlogSize > maxUnsentBytes
+	c.conn.SetReadPaused(isPaused)
+	c.setMayHideClose(isPaused || c.hasEnded)
 	c.updateHeldBytes(state)
 }
 

@@ -62,11 +62,20 @@ func (d delayedWrite) checkProbe(now time.Time) (probe protocol.ProbeState, isAb
 	if probe = d.stream.GetProbeState(); probe != protocol.ProbeAwaitsDelivery {
 		return probe, false
 	}
-	state, err := rawsocket.GetTCPState(c.conn.GetDescriptor())
-	if state.IsOutputAcknowledged && c.conn.CountUnsentBytes() == 0 {
+	isDelivered, isReset := c.checkDelivery()
+	if isDelivered {
 		probe = protocol.ProbeFinished
 	}
-	return probe, err != nil || state.IsReset
+	return probe, isReset
+}
+
+// checkDelivery reports whether TCP has acknowledged all output, which means nothing after a reset.
+func (c *connection) checkDelivery() (isDelivered, isReset bool) {
+	if c.isClosed {
+		return false, true
+	}
+	state, err := rawsocket.GetTCPState(c.conn.GetDescriptor())
+	return state.IsOutputAcknowledged && c.conn.CountUnsentBytes() == 0, err != nil || state.IsReset
 }
 
 // runDelayedWrites returns when it must run again, or zero if input and the worker's sweeps suffice.

@@ -74,7 +74,7 @@ type requestInput struct {
 func (w *worker) takeRequest() *pendingRequest {
 	r, index := w.requests.Take()
 	if r.worker == nil {
-		r.worker, r.poolIndex, r.OnDone = w, index, r.resume
+		r.worker, r.poolIndex, r.OnDone, r.ProbeClient = w, index, r.resume, r.probeClient
 	}
 	r.requestInput = w.freeInputs.Take()
 	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()

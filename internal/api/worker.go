@@ -52,7 +52,10 @@ type worker struct {
 	delayedWrites  []delayedWrite
 	// delayedWritesDueAt is the earliest time of their next check.
 	delayedWritesDueAt time.Time
-	backlog            admission.InputBacklog
+	// probedConnections have a probe, whose next check is at probesDueAt.
+	probedConnections []*connection
+	probesDueAt       time.Time
+	backlog           admission.InputBacklog
 	// unstartedWork estimates the batches that are being decoded, or wait in the gateway's mailbox.
 	unstartedWork admission.Work
 	// shedCount requests have got shedResponse since the last flush.
@@ -114,7 +117,7 @@ func (w *worker) addCompleted(r *pendingRequest) {
 
 // flush is the Loop's flusher.
 func (w *worker) flush(now time.Time) time.Time {
-	pollAt := w.runDelayedWrites(now)
+	pollAt := message.GetEarlier(w.runDelayedWrites(now), w.runClientProbes(now))
 	w.runWaitingBatches(now)
 	if len(w.submissions) > 0 {
 		w.submit(w.gatewayIndex, &w.submissions)
@@ -141,7 +144,7 @@ func (w *worker) flush(now time.Time) time.Time {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)
 	}
-	if len(w.connections) == 0 && len(w.delayedWrites) == 0 {
+	if len(w.connections) == 0 && len(w.delayedWrites)+len(w.probedConnections) == 0 {
 		return time.Time{}
 	}
 	return message.GetEarlier(w.sweepAt, message.GetEarlier(resumeAt, pollAt))

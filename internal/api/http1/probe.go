@@ -10,6 +10,15 @@ func (s *Session) StartProbe() {
 	}
 }
 
+// RepeatProbe sends one more byte like StartProbe. It returns false if no request awaits its response, or no constant byte is left.
+func (s *Session) RepeatProbe() bool {
+	canProbe := s.phase == responding && s.receiver != nil && s.earlySize < len(responseVersion)
+	if canProbe {
+		s.sendEarlyByte()
+	}
+	return canProbe
+}
+
 func (s *Session) sendEarlyByte() {
 	if s.earlySize < len(responseVersion) {
 		s.output.SetOutput(append(s.output.GetOutput(), responseVersion[s.earlySize]))

@@ -31,6 +31,9 @@ type Submission struct {
 	OnStart func()
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
+	// ProbeClient, if set, runs in the gateway when a leader asks whether the client still waits. It returns nil if a departure would
+	// have set IsCancelled.
+	ProbeClient func() *ClientProbe
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.
 	IsUrgent bool
 	// FollowsBacklog means that its connection has just had to skip requests, because this node could not keep up.

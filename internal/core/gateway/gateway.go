@@ -85,6 +85,9 @@ type Gateway struct {
 	freeRelayedCalls freelist.List[relayedCall]
 	waitSender       *rpc.WaitSender
 	duplicates       rpc.DuplicateFilter
+	// probedQueries await the ends of their probes.
+	probedQueries []probedQuery
+	probePollAt   instant
 
 	// clock and now are the time of the current Receive or Flush.
 	epoch, clock time.Time
@@ -188,20 +191,6 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		if isChanged {
 			g.sendToNewLeader(group)
 		}
-	}
-}
-
-// answerWaitQuery forwards the query for a relayed call to the gateway that has its client.
-func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
-	if p := g.findPending(query.RequestID); p != nil && p.submission.origin != nil {
-		g.waitSender.SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
-	} else {
-		isWaiting := p != nil && !g.checkAbandoned(p)
-		if isWaiting && p.livenessCheckedAt == 0 {
-			f := g.getFlow(p)
-			p.livenessCheckedAt, f.lastCheckedStart = g.now, max(f.lastCheckedStart, p.startedAt)
-		}
-		g.waitSender.SendReply(query, isWaiting)
 	}
 }
 
@@ -373,10 +362,14 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	g.trimCompleted()
 	g.requester.Flush()
 	g.responder.Flush(now)
+	g.answerProbedQueries()
 	g.waitSender.Flush()
 	g.publishedCount.Store(int64(g.pendingCount))
 	if limitEnd := g.expireLimits(); g.countCalls() == 0 {
 		return limitEnd
+	}
+	if len(g.probedQueries) > 0 {
+		return g.epoch.Add(min(g.sweepAt, g.probePollAt))
 	}
 	return g.epoch.Add(g.sweepAt)
 }

@@ -45,3 +45,22 @@ func TestLongRoundTripShedsNothing(t *testing.T) {
 		m.run(time.Millisecond, 0, 100)
 	}
 }
+
+func TestWaitQueryIsConfirmedOnlyByClientProbe(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		m, probe := newQueueModel(), new(ClientProbe)
+		m.latency = time.Second
+		requestID := m.gateway.firstID
+		m.submitCheckouts(1).ProbeClient = func() *ClientProbe { return probe }
+		m.gateway.answerWaitQuery(rpc.WaitQuery{RequestID: requestID})
+		m.run(10*time.Millisecond, 0, 100)
+		if m.gateway.findPending(requestID).livenessCheckedAt != 0 {
+			t.Fatal("the gateway confirmed the client before the end of its probe")
+		}
+		probe.Finish(isConfirmed)
+		m.run(10*time.Millisecond, 0, 100)
+		if isChecked := m.gateway.findPending(requestID).livenessCheckedAt != 0; isChecked != isConfirmed || len(m.gateway.probedQueries) > 0 {
+			t.Errorf("after the result %t, the confirmation is %t and %d queries wait", isConfirmed, isChecked, len(m.gateway.probedQueries))
+		}
+	}
+}

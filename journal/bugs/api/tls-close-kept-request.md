@@ -14,7 +14,7 @@ A client that still read during its TLS shutdown consumed it, and so closed with
 | Probe only at the FIN | asyncio sends no FIN until it receives something. |
 | Cancel at the close_notify | TLS 1.3 permits a half-close, and the API promises such a client its response. |
 
-A client that sends its FIN, reads the probe, and only then closes puts nothing more on the wire. That remains a hidden disconnect.
+A client that sends its FIN, reads the probe, and only then closes puts nothing more on the wire. [A later fix](close-without-event.md) covers that.
 
 **Cost.** None for a client that waits.
 
