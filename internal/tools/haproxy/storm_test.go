@@ -1,6 +1,7 @@
 package haproxy
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -142,6 +143,27 @@ func TestIdleConnectionsDoNotLockOutNewClient(t *testing.T) {
 		sendRequest(t, conn, checkoutTarget, keyHeader)
 		expectStatus(t, conn, http.StatusOK)
 	}
+}
+
+// Each close admits a waiting client, whose handshake would slow the others until they too need new connections.
+func TestFullProxyKeepsConnectionsWhileItAcceptsMany(t *testing.T) {
+	const connectionCount = 40
+	p := startProxyWithoutAttemptTimeouts(t, Options{MaxConnectionCount: connectionCount}, newNodeServer(t, func(http.ResponseWriter, *http.Request) {}),
+		"fe_sess_rate lt 200", "fe_sess_rate lt 2") // Even a busy machine reaches this rate.
+	for range connectionCount - 2 {
+		p.dial()
+	}
+	for range connectionCount {
+		conn := p.dial()
+		sendRequest(t, conn, checkoutTarget, keyHeader)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(response.Body.Close(), conn.Close()))
+		if !response.Close {
+			return
+		}
+	}
+	t.Error("every response closed its connection")
 }
 
 // The proxy otherwise keeps each request for over 10 s, so that a few hundred per second fill it.

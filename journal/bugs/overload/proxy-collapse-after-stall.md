@@ -11,7 +11,8 @@ each request then needed a new connection to the second hop, and connections to 
 ([options and figures](../../decisions/overload/connection-storms.md)).
 
 A burst also left 3,998 idle connections in the clients' pools, which would lock any other client out. Above 95% of the limit, a response now closes its connection.
+Without a further limit of 200 new connections/s, that was a collapse of its own: TLS clients with a timeout of 10 s queued for room, and each response caused a handshake.
 
 **Cost.** A burst of over 512 connections can wait 1 s for a SYN's retransmission.
 
-**Tests.** `TestAcceptQueueIsShorterThanConnectionLimit`, `TestCrowdedProxyReusesConnectionsToNodes`, `TestIdleConnectionsDoNotLockOutNewClient`.
+**Tests.** `TestAcceptQueueIsShorterThanConnectionLimit`, `TestCrowdedProxyReusesConnectionsToNodes`, `TestIdleConnectionsDoNotLockOutNewClient`, `TestFullProxyKeepsConnectionsWhileItAcceptsMany`.
