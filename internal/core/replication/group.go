@@ -61,7 +61,7 @@ type raftGroup struct {
 	state        recovery.State
 	verification verification
 	detached     detachedLog
-	// saveSequence is that of the last log write with raftlog.Record.SavesFiles.
+	// saveSequence is that of the last log write with raftlog.Record.SavesFiles or IsReset, which a release must not overtake.
 	saveSequence uint64
 	// everLostMembers has each member that the status has listed as lost.
 	everLostMembers   layout.MemberSet

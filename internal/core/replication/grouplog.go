@@ -73,6 +73,9 @@ func (g *raftGroup) writeRecord(record raftlog.Record) {
 	record.Group, record.State = g.ID, g.log.state
 	g.host.records = append(g.host.records, record)
 	g.storedCommit = committed.Index
+	if record.IsReset {
+		g.saveSequence = g.host.sentSequence + 1
+	}
 }
 
 // tickStoredCommit follows the last write of an idle log by one with the commit index. Corruption of the last frame looks

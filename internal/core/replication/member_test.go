@@ -26,6 +26,8 @@ type memberFixture struct {
 	sent, events  []message.Message
 	records       []raftlog.Record
 	snapshotCount int
+	// hasReleasedBeforeReset means that stored entries were released while records had no reset.
+	hasReleasedBeforeReset bool
 }
 
 // passiveMachine ignores events and leaderships.
@@ -71,6 +73,8 @@ func (f *memberFixture) flushEvents() {
 		case isWrite:
 			f.records = append(f.records, write.records...)
 			f.host.Receive(f.now, message.Message{Event: logSynced{write.sequence}})
+		case m.To.Port == message.LogPort:
+			f.hasReleasedBeforeReset = f.hasReleasedBeforeReset || !f.hasResetLog()
 		case m.To.Port == message.SnapshotPort:
 			f.snapshotCount++
 		case m.To.Port == message.ReplicationPort:

@@ -26,7 +26,8 @@ func (g *raftGroup) setCheckpoint(checkpoint raftlog.Position) {
 	if g.state == recovery.Detached && g.replica.getChain().givesUpTail(g.getDetachedTail().Last) {
 		g.saveLogFiles()
 	}
-	if g.host.syncedSequence >= g.saveSequence { // Otherwise truncateLog repeats the release.
+	// Entries that do not follow the checkpoint must stay recognizable until their reset is durable. truncateLog repeats the release.
+	if g.host.syncedSequence >= g.saveSequence && g.state != recovery.Detached && !g.hasOtherEntryAtCheckpoint() {
 		g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.Index})
 	}
 }

@@ -136,9 +136,12 @@ func (r *Replica) CheckSnapshot(event SnapshotReceived) error {
 func (g *raftGroup) hasOtherEntryAtCheckpoint() bool {
 	l := &g.log
 	term, err := l.Term(l.checkpoint.Index)
-	logID, isLogIDKnown := l.chain.findID(l.checkpoint.Index)
-	storeID, isStoreIDKnown := g.replica.getChain().findID(l.checkpoint.Index)
-	return err == nil && (term != l.checkpoint.Term || isLogIDKnown && isStoreIDKnown && logID != storeID)
+	if logID, isKnown := l.chain.findID(l.checkpoint.Index); err == nil && isKnown {
+		if storeID, isKnown := g.replica.getChain().findID(l.checkpoint.Index); isKnown && storeID != logID {
+			return true
+		}
+	}
+	return err == nil && term != l.checkpoint.Term
 }
 
 // buildDetachedChain returns the IDs of stored from its base on, if that is committed, and else from its first history entry.

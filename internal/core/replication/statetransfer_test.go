@@ -106,6 +106,16 @@ func TestSnapshotReplacesEntriesOfAnotherLeaderOfItsTerm(t *testing.T) {
 	}
 }
 
+// After a crash between the two, the log would start at the snapshot, and its later entries would seem to follow that.
+func TestReplacedEntriesAreNotReleasedBeforeLogIsReset(t *testing.T) {
+	for name, baseIndex := range map[string]uint64{"attached": 0, "detached": 2} {
+		f := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, baseIndex, 2))
+		if f.installCheckpoint(startAppliedMember(t, 1, oldDiskEntries), 3); !f.hasResetLog() || f.hasReleasedBeforeReset {
+			t.Errorf("%s: hasResetLog is %t, and hasReleasedBeforeReset %t", name, f.hasResetLog(), f.hasReleasedBeforeReset)
+		}
+	}
+}
+
 func TestStoreOfAnotherHistoryLeavesCommittedLogUnchanged(t *testing.T) {
 	f := startMember(t, 0, newCheckpoint(t, oldDiskEntries), newStoredLog(latestEntries, 0, 8))
 	if f.runTicks(1); f.hasResetLog() || f.state != recovery.Diverged {

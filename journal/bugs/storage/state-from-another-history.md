@@ -24,6 +24,9 @@ A snapshot was compared only if it reached the receiver's commit index, and a de
 
 A diverged replica with a detached log also lowered its stored commit index, which was its evidence. It now stays detached.
 
+New seeds of `TestRandomDiskHistories` showed one more path (seed 2100001175). A deposed leader installed a snapshot, released its log up to there, and lost power before the log's reset.
+Its stale entries then seemed to follow the snapshot, and it was excluded as diverged. A log that does not continue the checkpoint is now released only after its reset is durable.
+
 **U33.** A peer's position counted as present if it preceded the last 4,096 leaderships. The chain now keeps every leadership since the last term in which all peers matched, and 2,048 before it.
 A peer with an older position has itself returned to older disks, which this group's position of it shows. Counting such a position as missing would have stopped a group whose peer was down for that many elections.
 
