@@ -129,8 +129,11 @@ const (
 	changeKindEnd
 )
 
-// requestTag takes the position of a ChangeKind before Prepare.Request, which ends the encoding.
-const requestTag = 255
+// The tags take the position of a ChangeKind, after the changes: before Prepare.QueueTimeout and Prepare.Request.
+const (
+	queueTag   = 254
+	requestTag = 255
+)
 
 // Change is one row's part of a transaction. A Prepare names each row at most once.
 type Change struct {
@@ -151,6 +154,10 @@ type Prepare struct {
 	// Request is the encoded schema.Request of a transfer, which the participant stores with the commit. It is empty for
 	// other operations, and in the logs of earlier releases.
 	Request []byte
+	// QueueTimeout is set, from version.Second on, for a cart that prepares its inventory groups one at a time in their order.
+	// It is how many milliseconds its coordinator waits in a queue. HasPriority adds that it has reserved an earlier one.
+	QueueTimeout uint32
+	HasPriority  bool
 }
 
 // Append appends the encoding of p.
@@ -161,6 +168,9 @@ func (p *Prepare) Append(buffer []byte) []byte {
 		if change.Kind == CardPurchase {
 			buffer = codec.AppendBytes(buffer, p.Authorization)
 		}
+	}
+	if p.QueueTimeout > 0 || p.HasPriority {
+		buffer = codec.AppendBool(codec.AppendUint(append(buffer, queueTag), uint64(p.QueueTimeout)), p.HasPriority)
 	}
 	if len(p.Request) > 0 {
 		buffer = codec.AppendBytes(append(buffer, requestTag), p.Request)
@@ -173,11 +183,15 @@ func (p *Prepare) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	// The compiler would build a composite literal on the stack and copy it, which stalls on the stores just before.
 	p.Sequence, p.CreatedAt, p.Order = reader.ReadUint(), reader.ReadInt(), schema.ReadAttemptID(&reader)
-	p.Changes, p.Authorization, p.Request = p.Changes[:0], nil, nil
+	p.Changes, p.Authorization, p.Request, p.QueueTimeout, p.HasPriority = p.Changes[:0], nil, nil, 0, false
 	for reader.HasMore() {
 		kind := ChangeKind(reader.ReadUint8())
 		if kind == requestTag {
 			p.Request = reader.ReadBytes()
+			continue
+		}
+		if kind == queueTag {
+			p.QueueTimeout, p.HasPriority = uint32(reader.ReadUint()), reader.ReadBool()
 			continue
 		}
 		if kind == 0 || kind >= changeKindEnd {

@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzDecodePrepare(f *testing.F) {
-	example := Prepare{300, 1 << 40, schema.AttemptID{Term: 2, Sequence: 9}, []Change{{Purchase, []byte("a"), 2, -1}, {Supply, []byte("b"), schema.MaxAmount, 0}}, nil, []byte("request")}
+	example := Prepare{300, 1 << 40, schema.AttemptID{Term: 2, Sequence: 9}, []Change{{Purchase, []byte("a"), 2, -1}, {Supply, []byte("b"), schema.MaxAmount, 0}}, nil, []byte("request"), 1000, true}
 	for encoded := example.Append(nil); len(encoded) > 0; encoded = encoded[:len(encoded)-1] {
 		f.Add(encoded)
 	}

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"time"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -89,7 +91,8 @@ type Vote struct {
 	MaxQuantity int64
 	// PurchaseLimits is a series of AppendPurchaseLimit. Only a Queued vote has it.
 	PurchaseLimits []byte
-	// IsStalled marks a Queued vote whose queue probably waits for a transaction in doubt.
+	// IsStalled marks a Queued vote whose queue probably waits for a transaction in doubt. From version.Second on,
+	// such a vote also follows an earlier Queued when the queue stalls.
 	IsStalled bool
 	// CauseVersion is equal in two votes on one request only if the cause of a No, or the purchase limits of a Yes,
 	// held throughout the time between them. It is 0 if that is unknown, and if Detail is empty.
@@ -97,6 +100,9 @@ type Vote struct {
 	// Period has the times around Prepare.CreatedAt that give the same verdict. It is zero if no SKU has a sale, and before version.Second.
 	Period schema.Interval
 }
+
+// MinStallTimeout is the lowest age of a reservation that causes Vote.IsStalled.
+const MinStallTimeout = 500 * time.Millisecond
 
 // The flags of an encoded Vote.
 const (

@@ -107,6 +107,14 @@ func (l *leader) receiveVote(now time.Time, from *twophase.Stream, vote *commit.
 			return
 		}
 	}
+	mustRelease := scheduler.MustReleaseEarlierSKUs(voting, branch, vote)
+	switch {
+	case scheduler.IsQueueTimeout(branch, vote):
+		l.ConcludeAttempt(now, voting, twophase.AbortCode)
+		return
+	case vote.Verdict == commit.Queued && branch.Verdict == commit.Queued && !mustRelease: // It only reports a stall.
+		return
+	}
 	scheduler.ResolveLateVote(voting, vote)
 	a.RecordVote(branch, vote)
 	l.scheduler.ObserveVote(now, &a.transaction.Transaction, branch, vote)
@@ -115,7 +123,10 @@ func (l *leader) receiveVote(now time.Time, from *twophase.Stream, vote *commit.
 	} else if reader := codec.NewReader(vote.Detail); vote.Verdict == commit.Yes && !a.Plan.Spec.IsKeyed() {
 		a.createdCount += reader.ReadUint()
 	}
-	l.ContinueVoting(voting)
+	if l.ContinueVoting(voting); mustRelease && voting.GetPhase() == twophase.Voting {
+		a.transaction.RecordContention(false)
+		l.ConcludeAttempt(now, voting, twophase.AbortCode)
+	}
 }
 
 // ContinueVoting concludes an attempt, or starts its next stage, if its votes allow that. It may be called at any time.
@@ -132,6 +143,7 @@ func (l *leader) ContinueVoting(voting *twophase.Attempt) {
 		l.attempts.StartNextStage(l.now, voting)
 	case result == twophase.Queued && scheduler.MayWait(voting):
 		t.ReleaseAdmission()
+		a.RestartTimeout(l.now)
 	default:
 		t.RecordContention(t.MayAwaitCount() && l.limits.AwaitRunningCount(&a.limitCheck))
 		l.ConcludeAttempt(l.now, voting, twophase.AbortCode)

@@ -56,7 +56,7 @@ func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, 
 		p.addPeriod(vote, r)
 	}
 	if change := p.findBlockedChange(pending, prepare, vote, previous); change != nil {
-		vote.IsStalled = p.enqueuePrepare(coordinator, pending, change).isStalled
+		vote.IsStalled = p.enqueuePrepare(coordinator, pending, prepare, change).isStalled
 		r.IsAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.Detail
 	}
 	if r.IsAccepted {

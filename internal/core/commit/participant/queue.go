@@ -3,6 +3,7 @@ package participant
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,22 +11,26 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // A debit that a SKU's reservations leave undecided waits in that SKU's queue, without reserving anything. No later
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
+// A prepare with commit.Prepare.HasPriority counts as older than all others.
 // When a credit is the oldest, all queued credits are reserved together. coordinator/scheduler/queueing.go shows why reservations end.
 
 const (
-	minStallTimeout = 500 * time.Millisecond
-	maxDrainTime    = 10 * time.Second
+	maxDrainTime = 10 * time.Second
 	// drainGenerationCount covers the pending credits, the debits that take their units, and variation.
 	drainGenerationCount = 3
 	// A debit expires after expiryFactor stall timeouts. Those of a failed coordinator would otherwise take all later stock.
 	expiryFactor = 3
+	// firstOrdinaryRank is above every serial.
+	firstOrdinaryRank = 1 << 63
 )
 
-// prepareQueue has the prepares that wait for one SKU, by serial.
+// prepareQueue has the prepares that wait for one SKU, by rank.
 type prepareQueue struct {
 	sku       []byte
 	prepares  []*queuedPrepare
@@ -39,7 +44,9 @@ type prepareQueue struct {
 
 // getStallTimeout returns the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the
 // queue, so that a failed coordinator blocks only the units that it has reserved.
-func (q *prepareQueue) getStallTimeout() time.Duration { return max(minStallTimeout, q.drainTime) }
+func (q *prepareQueue) getStallTimeout() time.Duration {
+	return max(commit.MinStallTimeout, q.drainTime)
+}
 
 // observeReservations distinguishes slow reservations from those in doubt. A generation that left the stock unchanged
 // gives no estimate: it may have ended by a timeout, and more of its kind would never exhaust the stock.
@@ -58,16 +65,33 @@ func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *es
 type queuedPrepare struct {
 	// pending is nil once the prepare has left the queue.
 	pending     *pendingPrepare
-	serial      uint64
+	rank        uint64
 	coordinator layout.GroupID
-	queuedAt    time.Time
+	// queuedAt is when it entered its first queue.
+	queuedAt time.Time
+	// timeout is that of commit.Prepare.QueueTimeout, or 0.
+	timeout time.Duration
 	escrow.Effect
 }
 
-// blocks reports whether a debit that precedes serial is waiting.
-func (q *prepareQueue) blocks(serial uint64) bool {
-	for i := 0; !q.isStalled && i < len(q.prepares) && q.prepares[i].serial < serial; i++ {
-		if queued := q.prepares[i]; queued.pending != nil && queued.IsDebit() {
+func (q *queuedPrepare) hasPriority() bool { return q.rank < firstOrdinaryRank }
+
+func getRank(pending *pendingPrepare, prepare *decodedPrepare) uint64 {
+	if prepare.HasPriority {
+		return pending.serial
+	}
+	return firstOrdinaryRank + pending.serial
+}
+
+// isBlockedBy reports whether a debit that precedes rank is waiting in q. In a stalled queue, only one counts
+// whose units have just become free.
+func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
+	freeQuantity := int64(math.MaxInt64)
+	if q.isStalled {
+		freeQuantity = p.getFreeQuantity(q, p.findRow(q.sku))
+	}
+	for i := 0; i < len(q.prepares) && q.prepares[i].rank < rank; i++ {
+		if queued := q.prepares[i]; queued.pending != nil && queued.IsDebit() && queued.Amount <= freeQuantity {
 			return true
 		}
 	}
@@ -86,7 +110,7 @@ func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decode
 			if bytes.Equal(change.Name, vote.Detail) {
 				return change
 			}
-		} else if q := p.leader.queuesBySKU[string(change.Name)]; q != nil && q != previous && change.Kind != commit.WriteOff && q.blocks(pending.serial) {
+		} else if q := p.leader.queuesBySKU[string(change.Name)]; q != nil && q != previous && change.Kind != commit.WriteOff && p.isBlockedBy(q, getRank(pending, prepare)) {
 			return change
 		}
 	}
@@ -94,17 +118,17 @@ func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decode
 }
 
 // enqueuePrepare keeps the seniority of a prepare that comes from another SKU's queue.
-func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, change *commit.Change) *prepareQueue {
+func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, change *commit.Change) *prepareQueue {
 	q := p.leader.queuesBySKU[string(change.Name)]
 	if q == nil {
 		q = &prepareQueue{sku: change.Name}
 		if row := p.findRow(q.sku); row != nil && !row.GetHeldSince().IsZero() { // An earlier queue has observed its reservations.
-			q.isStalled = p.now.Sub(row.GetHeldSince()) >= minStallTimeout
+			q.isStalled = p.now.Sub(row.GetHeldSince()) >= commit.MinStallTimeout
 		}
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
-	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, p.now, getEffect(change)}
-	index, _ := slices.BinarySearchFunc(q.prepares, pending.serial, func(queued *queuedPrepare, serial uint64) int { return cmp.Compare(queued.serial, serial) })
+	pending.queued = &queuedPrepare{pending, getRank(pending, prepare), coordinator, p.now, time.Duration(prepare.QueueTimeout) * time.Millisecond, getEffect(change)}
+	index, _ := slices.BinarySearchFunc(q.prepares, pending.queued.rank, func(queued *queuedPrepare, rank uint64) int { return cmp.Compare(queued.rank, rank) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
 	return q
 }
@@ -144,12 +168,14 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	if row != nil {
 		q.observeReservations(now, p.prepares.serial, row)
 	}
+	wasStalled := q.isStalled
 	q.isStalled = row != nil && now.Sub(q.heldSince) >= q.getStallTimeout()
+	hasChanged = p.expireOverdueDebits(now, q, row)
 	isBehindDebit := false
 	for _, queued := range q.prepares {
 		switch {
 		case queued.pending == nil || !queued.IsDebit():
-		case now.Sub(queued.queuedAt) >= expiryFactor*q.getStallTimeout():
+		case now.Sub(queued.queuedAt) >= max(expiryFactor*q.getStallTimeout(), queued.timeout):
 			p.dequeuePrepare(q, queued, true)
 			hasChanged = true
 		case row != nil && mustDebitWait(row, queued.Amount, isBehindDebit):
@@ -160,7 +186,9 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 		}
 	}
 	hasLeft := func(queued *queuedPrepare) bool { return queued.pending == nil }
-	q.prepares = slices.DeleteFunc(q.prepares, hasLeft)
+	if q.prepares = slices.DeleteFunc(q.prepares, hasLeft); q.isStalled && !wasStalled {
+		p.reportStall(q)
+	}
 	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
 		for _, queued := range q.prepares {
 			if !queued.IsDebit() {
@@ -170,6 +198,52 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 		}
 	}
 	return hasChanged
+}
+
+// reportStall lets the coordinators release what the waiting debits have reserved elsewhere.
+func (p *Participant) reportStall(q *prepareQueue) {
+	for _, queued := range q.prepares {
+		if id := queued.pending.id; queued.IsDebit() && id.Term == p.prepares.peekSource(queued.coordinator).term && p.outbox.VersionGate.Allows(version.Second) {
+			vote, view := commit.Vote{Sequence: id.Sequence, Verdict: commit.Queued, Detail: q.sku, IsStalled: true}, p.leader.streams[queued.coordinator]
+			view.dequeuedVotes = vote.Append(view.dequeuedVotes)
+		}
+	}
+}
+
+// expireOverdueDebits keeps free units from the debits whose coordinators may already have aborted them, if later ones with the
+// same priority can take all those units. In a queue that is as long as the coordinators' timeout, each unit would otherwise
+// pass from one aborted attempt to the next, for as long as prepares arrive.
+func (p *Participant) expireOverdueDebits(now time.Time, q *prepareQueue, row *escrow.Row) (hasChanged bool) {
+	freeQuantity := p.getFreeQuantity(q, row)
+	isTaker := func(queued *queuedPrepare) bool {
+		return queued.pending != nil && queued.IsDebit() && queued.Amount <= freeQuantity
+	}
+	var laterQuantity int64
+	for i := len(q.prepares) - 1; i >= 0 && freeQuantity > 0; i-- {
+		queued := q.prepares[i]
+		if i+1 < len(q.prepares) && queued.hasPriority() != q.prepares[i+1].hasPriority() {
+			laterQuantity = 0
+		}
+		switch {
+		case !isTaker(queued):
+		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, q.getStallTimeout()):
+			p.dequeuePrepare(q, queued, true)
+			hasChanged = true
+		default:
+			laterQuantity = min(laterQuantity+queued.Amount, freeQuantity)
+		}
+	}
+	return hasChanged
+}
+
+// getFreeQuantity returns the stock that no reservation can take. row is nil if the SKU has no reservation.
+func (p *Participant) getFreeQuantity(q *prepareQueue, row *escrow.Row) int64 {
+	if row == nil {
+		row = p.openRow(q.sku, state.NewRowHint(q.sku))
+		defer p.book.CloseRow(row)
+	}
+	lowest, _ := row.GetBounds()
+	return lowest
 }
 
 // mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.
@@ -197,6 +271,7 @@ func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isE
 		p.tryReserve(&vote, queued.coordinator, pending, p.mustDecode(pending), q)
 	}
 	if vote.Verdict == commit.Queued {
+		pending.queued.queuedAt = queued.queuedAt
 		return
 	}
 	if pending.reservation != nil {

@@ -15,6 +15,9 @@ import (
 //     ends, and by induction so do those at each earlier one.
 //   - Any other queued attempt aborts. Its retry prepares in the participants' order. From exclusiveRetryCount on, its
 //     customer's other transactions also wait for it, without reservations.
+//   - No timeout undoes that. Each stage and each wait has its own. A freed unit goes to a prepare whose timeout is not
+//     near, and first to one that holds the earlier inventory groups. So the attempt that holds the most waits only for
+//     the current reservations at its next group. Those are of attempts that never wait again, and end after one more vote.
 //
 // An account has no queue, so a cart that is also contended there can starve (journal/bugs/commit/busy-customers-checkouts-starved.md).
 
@@ -30,6 +33,26 @@ func MayWait(a *twophase.Attempt) bool {
 		}
 	}
 	return !mustYieldToSuccessor(a)
+}
+
+// IsQueueTimeout reports whether vote ends a wait in a queue that was not known to be stalled. As after the attempt's own
+// timeout, the retry follows the hints. In the participants' order it could reserve other SKUs behind a unit in doubt.
+func IsQueueTimeout(branch *twophase.Branch, vote *commit.Vote) bool {
+	return vote.Verdict == commit.Contended && branch.Verdict == commit.Queued && !branch.Stage.IsStalled
+}
+
+// MustReleaseEarlierSKUs reports whether vote shows that a cart withholds other SKUs while it waits for a transaction in doubt.
+// Its retry prepares that group first. On slow links, every queue appears stalled.
+func MustReleaseEarlierSKUs(a *twophase.Attempt, branch *twophase.Branch, vote *commit.Vote) bool {
+	if !vote.IsStalled || !a.Plan.IsCart() || a.EstimateQueueWait() >= commit.MinStallTimeout {
+		return false
+	}
+	for i := 0; &a.Branches[i] != branch; i++ {
+		if a.Branches[i].Verdict == commit.Yes && !a.Branches[i].Stream.IsPayment() {
+			return true
+		}
+	}
+	return false
 }
 
 // ResolveLateVote changes a commit.LateYes into a commit.Yes or a commit.Contended.

@@ -70,6 +70,8 @@ type Attempt struct {
 	// Branches has the payment group's first. It is empty if the decision needed no vote.
 	Branches  []Branch
 	startedAt time.Time
+	// progressAge is its age at the start of its latest stage or wait in a queue, from which its timeouts count.
+	progressAge time.Duration
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int
@@ -92,6 +94,12 @@ func (a *Attempt) HasQueuedVote() bool { return a.hasQueuedVote }
 // IsStarted reports whether the stage of a branch has started.
 func (a *Attempt) IsStarted(branchIndex int) bool {
 	return a.Branches[branchIndex].Stage.Number <= a.stage
+}
+
+// isOrdered reports whether a is a cart with several inventory groups, and prepares one participant at a time in their order.
+func (a *Attempt) isOrdered() bool {
+	lastIndex := len(a.Branches) - 1
+	return lastIndex > 0 && int(a.Branches[lastIndex].Stage.Number) == lastIndex && !a.Branches[lastIndex-1].Stream.IsPayment() && a.Plan.IsCart()
 }
 
 // FindQueuedBranch returns the index of the first branch that waits in a participant's queue, or -1.

@@ -21,6 +21,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/trace"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // Decider makes the final decisions.
@@ -192,6 +193,7 @@ func (m *Manager) Start(now time.Time, a *Attempt) {
 // StartNextStage follows the result StageAccepted.
 func (m *Manager) StartNextStage(now time.Time, a *Attempt) {
 	a.stage++
+	a.RestartTimeout(now)
 	m.sendStage(now, a)
 }
 
@@ -216,6 +218,10 @@ func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 	}
 	if branch.Stream.IsPayment() {
 		prepare.Order, prepare.Authorization = plan.Order.Attempt, plan.Authorization
+	}
+	if a.isOrdered() && !branch.Stream.IsPayment() && !branch.Stage.IsHinted && branch.Stream.options.Outbox.VersionGate.Allows(version.Second) {
+		prepare.QueueTimeout = uint32(a.getQueueTimeout().Milliseconds())
+		prepare.HasPriority = a.stage > 0 && !a.Branches[a.stage-1].Stream.IsPayment()
 	}
 	if plan.Spec.IsStoredAtParticipants {
 		prepare.Request = plan.Request

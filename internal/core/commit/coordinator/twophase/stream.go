@@ -91,9 +91,10 @@ func (s *Stream) MarkOpen() { s.isOpen = true }
 // IsOpen reports whether MarkOpen has run.
 func (s *Stream) IsOpen() bool { return s.isOpen }
 
-// IsReachable reports whether a new prepare can expect a vote.
+// IsReachable reports whether a new prepare can expect a vote. roundTrip alone would never learn a latency above its
+// timeout, because every batch is then resent. A cart would rarely find all its streams reachable at once.
 func (s *Stream) IsReachable(now time.Time) bool {
-	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < s.roundTrip.GetResendTimeout())
+	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < max(s.roundTrip.GetResendTimeout(), 2*s.voteTimer.steadyLatency))
 }
 
 // GetSilence returns how long an unreachable stream has made no progress.

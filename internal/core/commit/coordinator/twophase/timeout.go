@@ -15,7 +15,7 @@ const (
 	MaxReservedWait = 50 * time.Millisecond
 	// latencyFactor allows for a batch that waits for the previous one's log write, and for variation.
 	latencyFactor = 3
-	// queueLatencyFactor allows for a queued attempt's stages and for three generations of reservations, of two latencies each.
+	// queueLatencyFactor allows for variation and for three generations of reservations, of two latencies each.
 	queueLatencyFactor = 10
 	// backlogFactor extends the timeout while a participant answers earlier batches. An abort and a retry would add to its backlog.
 	backlogFactor = 5
@@ -28,6 +28,8 @@ type voteTimer struct {
 	number  uint64
 	sentAt  time.Time
 	latency time.Duration
+	// steadyLatency is the lower of the last two samples, so that one outage does not raise it.
+	steadyLatency time.Duration
 }
 
 func (v *voteTimer) observeSend(now time.Time, number uint64) {
@@ -39,7 +41,8 @@ func (v *voteTimer) observeSend(now time.Time, number uint64) {
 // observeAnswer bounds the sample, so that an outage lengthens the timeout by only one step.
 func (v *voteTimer) observeAnswer(now time.Time, number uint64) {
 	if number == v.number {
-		v.number, v.latency = 0, min(now.Sub(v.sentAt), v.getTimeout())
+		sample := min(now.Sub(v.sentAt), v.getTimeout())
+		v.number, v.latency, v.steadyLatency = 0, sample, min(sample, v.latency)
 	}
 }
 
@@ -55,9 +58,22 @@ func (a *Attempt) EstimateVoteLatency() (latency time.Duration) {
 	return latency
 }
 
+// getQueueTimeout is needed because a commit.Dequeued reply is never resent.
+func (a *Attempt) getQueueTimeout() time.Duration {
+	return max(AttemptTimeout, a.EstimateQueueWait())
+}
+
+// EstimateQueueWait returns the longest wait in a queue while no transaction is in doubt.
+func (a *Attempt) EstimateQueueWait() time.Duration {
+	return queueLatencyFactor * a.EstimateVoteLatency()
+}
+
+// RestartTimeout follows each step of a, so that no number of stages and queues uses up the time of the next one.
+func (a *Attempt) RestartTimeout(now time.Time) { a.progressAge = now.Sub(a.startedAt) }
+
 // IsExpired reports whether a voting attempt must abort. isAbandoned means that no request waits for it.
 func (a *Attempt) IsExpired(now time.Time, isAbandoned bool) bool {
-	age, longestTimeout := now.Sub(a.startedAt), AttemptTimeout
+	age, longestTimeout := now.Sub(a.startedAt)-a.progressAge, AttemptTimeout
 	for i := range a.Branches {
 		branch := &a.Branches[i]
 		timeout := branch.Stream.voteTimer.getTimeout()
@@ -66,8 +82,7 @@ func (a *Attempt) IsExpired(now time.Time, isAbandoned bool) bool {
 		}
 		longestTimeout = max(longestTimeout, timeout)
 	}
-	queueTimeout := max(AttemptTimeout, queueLatencyFactor*a.EstimateVoteLatency()) // A commit.Dequeued reply is never resent.
-	return age >= backlogFactor*longestTimeout || age >= longestTimeout && isAbandoned || age >= queueTimeout && a.IsQueued()
+	return age >= backlogFactor*longestTimeout || age >= longestTimeout && isAbandoned || age >= a.getQueueTimeout() && a.IsQueued()
 }
 
 // ListOverdue yields the voting attempts that are old enough for IsExpired. The caller may conclude them.
@@ -84,6 +99,6 @@ func (m *Manager) ListOverdue(now time.Time) iter.Seq[*Attempt] {
 // RestartTimeouts gives every voting attempt its whole timeout again.
 func (m *Manager) RestartTimeouts(now time.Time) {
 	for a := range m.ListVoting() {
-		a.startedAt = now
+		a.startedAt, a.progressAge = now, 0
 	}
 }
