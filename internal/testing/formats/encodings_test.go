@@ -107,9 +107,11 @@ func TestMessagesAreFrozen(t *testing.T) {
 			for i := range prepare.Changes {
 				prepare.Changes[i].Kind = kind
 			}
+			prepare.QueueTimeout, prepare.HasPriority = 0, false
 			return prepare.Append(nil)
 		})
 	}
+	golden.AddAppended(values, "message.StreamBatch/Prepare with a queue timeout", (*commit.Prepare).Append)
 	golden.Require(t, "messages", values)
 }
 

@@ -19,6 +19,8 @@ attempts whose reply was only delayed. The participant marks such votes instead.
 A review (by a model) found that a queued first attempt can commit, after which its transaction was recycled while the row's list of debits still
 had it. The next buyer could have been declined for that stale amount. Such transactions are no longer recycled.
 
+This fix was incomplete: [timeouts undid it](timeouts-undid-sell-out.md).
+
 **Tests.** `TestBundleAcrossInventoryGroupsSellsOut` (sim), `TestCommittedDebitStaysEndedWhenNextTransactionContends`.
 
 **Cost.** Peer protocol 6; the log is unchanged. A lost late vote costs the attempt's timeout. A customer's writes can wait 1 s behind that
