@@ -64,8 +64,10 @@ func (a *Addition) addNode(node Node) (Node, error) {
 	return node, nil
 }
 
-// ListMachines returns all machines of the planned file.
-func (a *Addition) ListMachines() []layout.Machine { return a.planned.GetTopology().Machines }
+// ListMachines returns all machines of the planned file, with the generations that have a certificate.
+func (a *Addition) ListMachines() []layout.Machine {
+	return a.planned.OmitUncertifiedGenerations().GetTopology().Machines
+}
 
 // Save issues the certificates, and then writes the cluster file.
 func (a *Addition) Save() error {

@@ -61,14 +61,14 @@ func listGenerationNames(path string) []string {
 }
 
 // selectNodeCertificateName returns the name of the node's generation, unless its certificate lacks that: earlier
-// releases issued none. An export has only its own node's certificate, and must not trust retired keys of the others.
+// releases issued none. A directory that lacks that certificate, or has an earlier one, must not trust retired keys.
 func (c *Config) selectNodeCertificateName(node Node) (string, error) {
 	name := formatGenerationName(node)
 	leaf, err := readLeaf(filepath.Join(getNodeDirectory(c.Directory, node), nodeCertificateFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && node.Generation == 0:
 		return node.Name, nil
-	case errors.Is(err, fs.ErrNotExist), err == nil && slices.Contains(leaf.DNSNames, name):
+	case errors.Is(err, fs.ErrNotExist), err == nil && node.Generation > 0 && (!hasSubject(leaf, node) || slices.Contains(leaf.DNSNames, name)):
 		return name, nil
 	}
 	return node.Name, err

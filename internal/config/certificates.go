@@ -231,7 +231,7 @@ func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.Cert
 	if index < 0 {
 		return nil
 	}
-	known := machines[index].Generation
+	known := c.GetConfiguredGeneration(machines[index])
 	if machines[index].IsRetired {
 		known = uint32(layout.RetiredGeneration)
 	}
@@ -245,7 +245,7 @@ func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.Cert
 		return nil
 	}
 	// The user's API certificate may have a node's name too, but it is not a peer certificate.
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: clusterRoots}); err == nil && slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageClientAuth) {
+	if isSignedBy(leaf, clusterRoots) && slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageClientAuth) {
 		return fmt.Errorf("the certificate for generation %d of node %s is revoked: the node has generation %d", generation, leaf.Subject.CommonName, known)
 	}
 	return nil

@@ -28,6 +28,8 @@ type Config struct {
 	isAPITLSDisabled bool
 	// firstClusterVersion is that of the cluster's creation, or 0 in the file of an earlier release.
 	firstClusterVersion version.Version
+	// uncertified is nil except in a result of OmitUncertifiedGenerations, and in its live views.
+	uncertified layout.Generations
 	// file, topology and machines are nil unless this is a live view; see ApplyTopology.
 	file     *Config
 	topology *layout.Topology

@@ -55,3 +55,10 @@ func removeFile(path string) error {
 	}
 	return syncDirectory(filepath.Dir(path))
 }
+
+func removeFileIfPresent(path string) error {
+	if err := removeFile(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -76,7 +76,8 @@ func (c *Config) ApplyTopology(topology *layout.Topology) (*Config, error) {
 		if known.Name != machine.Name {
 			return nil, fmt.Errorf("%s has %s as [[nodes]] table %d, but the cluster has %s there", FileName, machine.Name, id+1, known.Name)
 		}
-		if machine.Generation >= known.Generation {
+		if file.GetConfiguredGeneration(file.Nodes[id]) >= known.Generation {
+			machine.Generation = max(machine.Generation, known.Generation)
 			known.Renew(machine)
 		}
 	}

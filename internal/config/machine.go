@@ -86,6 +86,9 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 			return err
 		}
 	}
+	if err := c.exportGenerationCertificates(node, outputDirectory); err != nil {
+		return err
+	}
 	return c.writeClusterFile(outputDirectory)
 }
 
@@ -119,10 +122,7 @@ func mirrorFile(source, destination string, mode os.FileMode) error {
 		return writeFile(destination, content, mode)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		err = removeFile(destination)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return removeFileIfPresent(destination)
 	}
 	return err
 }

@@ -24,6 +24,9 @@ import (
 func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
 	if n.self.Role == config.RoleGateway {
+		if err := n.openGatewayMarks(); err != nil {
+			return err
+		}
 		return n.loadGatewayGenerations()
 	}
 	if err := n.openDirectory(len(groups)); err != nil {
@@ -32,7 +35,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if err := migrateStores(groups); err != nil {
 		return err
 	}
-	n.marks, err = watermark.Open(watermark.Start{ClusterID: n.config.ClusterID, NodeName: n.Name, Generation: uint64(n.self.Generation), RunDirectory: n.RunDirectory})
+	n.marks, err = n.openMarks()
 	if err != nil {
 		return err
 	}
@@ -57,6 +60,10 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	}
 	options.Log, options.SaveDiskEpochs = &n.log, n.log.saveDiskEpochs
 	return n.loadDiskID(options.StoredLogs)
+}
+
+func (n *node) openMarks() (*watermark.Store, error) {
+	return watermark.Open(watermark.Start{ClusterID: n.config.ClusterID, NodeName: n.Name, Generation: uint64(n.self.Generation), RunDirectory: n.RunDirectory})
 }
 
 func (n *node) openDirectory(groupCount int) (err error) {

@@ -12,7 +12,24 @@ import (
 )
 
 // A gateway stores only the generations. It uses its data directory from the first replacement on, and can do without
-// it as long as its cluster file is up to date.
+// it as long as its cluster file is up to date. It then keeps them beside the high-water marks, until the machine reboots.
+
+// openGatewayMarks adopts the generations that an earlier process could not save in the data directory.
+func (n *node) openGatewayMarks() (err error) {
+	var content []byte
+	if n.marks, err = n.openMarks(); err == nil {
+		content, err = n.marks.ReadGenerations()
+	}
+	unsaved, decodeError := decodeGenerations(content)
+	if err := errors.Join(err, decodeError); err != nil {
+		n.Logger.Warn("this gateway can keep replacements only in its data directory", "error", err)
+	}
+	if err := n.checkOwnGeneration(unsaved, "its run directory"); err != nil {
+		return err
+	}
+	n.generations = n.generations.Merge(unsaved)
+	return nil
+}
 
 func (n *node) loadGatewayGenerations() error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
@@ -22,7 +39,7 @@ func (n *node) loadGatewayGenerations() error {
 	}
 	if err := n.openDirectory(0); err != nil {
 		// Another gateway may own the directory. It replaces the file atomically, so reading needs no lock.
-		if stored, readError := readGenerations(path); readError == nil && n.generations.Covers(omitBindings(stored)) {
+		if stored, readError := readGenerations(path); readError == nil && n.generations.Merge(n.config.ListUncertifiedGenerations()).Covers(omitBindings(stored)) {
 			return nil
 		}
 		return fmt.Errorf("%w; give this gateway the newest cluster file, or a directory of its own", err)
@@ -40,13 +57,13 @@ func (n *node) saveGatewayGenerations(generations layout.Generations) (err error
 	if err == nil {
 		return nil
 	}
-	if loaded, loadError := n.loadClusterFile(); loadError == nil && listGenerations(loaded).Covers(omitBindings(generations)) {
-		return nil
+	if loaded, loadError := n.loadClusterFile(); loadError == nil && listGenerations(loaded).Merge(loaded.ListUncertifiedGenerations()).Covers(omitBindings(generations)) {
+		return n.marks.SaveGenerations(encodeGenerations(generations))
 	}
 	return err
 }
 
-// omitBindings keeps what a cluster file can have. A gateway is in no quorum and relays nothing, so it may forget a
+// omitBindings keeps what a cluster file can have. A gateway is in no quorum and relays nothing, so a reboot may erase a
 // binding, which its next handshake restores. Otherwise an automatic replacement would cut off a gateway without a directory.
 func omitBindings(generations layout.Generations) layout.Generations {
 	certificates := make(layout.Generations, len(generations))

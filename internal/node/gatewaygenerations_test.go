@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -44,5 +45,20 @@ func TestGatewayWithoutUsableDirectoryAdoptsBindings(t *testing.T) {
 	}
 	if generations[1] = 7; n.saveGenerations(generations) == nil {
 		t.Error("with a certificate that its cluster file lacks: expected an error")
+	}
+}
+
+func TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart(t *testing.T) {
+	n := newUnstartedNode(t, 1)
+	n.DataDirectory = filepath.Join(n.ConfigDirectory, config.FileName, "data")
+	t.Cleanup(func() {
+		_ = os.RemoveAll("/dev/shm/checkoutdb-node-" + n.Name + "@" + n.config.ClusterID)
+	})
+	learned := n.generations.Merge(layout.Generations{0: layout.NewGeneration(2, 12, 0), 12: 0})
+	if err := errors.Join(n.openDisk(nil, nil), n.saveGenerations(learned), n.closeDisk()); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(n.openDisk(nil, nil), n.closeDisk()); err != nil || !n.generations.Covers(learned) {
+		t.Errorf("the restart has the generations %v and the error %v, expected %v", n.generations, err, learned)
 	}
 }

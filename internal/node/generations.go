@@ -36,8 +36,8 @@ func (n *node) mergeStoredGenerations() error {
 	} else if err != nil {
 		return err
 	}
-	if own, generation := n.generations[n.self.ID], stored.Get(n.self.ID); generation > own {
-		return n.markRetirement(fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, generation, path), generation)
+	if err := n.checkOwnGeneration(stored, path); err != nil {
+		return err
 	}
 	if isCorrupt {
 		if err := n.marks.Revoke(); err != nil {
@@ -51,6 +51,15 @@ func (n *node) mergeStoredGenerations() error {
 	return n.saveGenerations(n.generations)
 }
 
+// checkOwnGeneration returns an error if stored, which is from source, fences this process.
+func (n *node) checkOwnGeneration(stored layout.Generations, source string) error {
+	own := n.generations[n.self.ID]
+	if successor, isFenced := stored.FindSuccessor(n.self.ID, own); isFenced {
+		return n.markRetirement(fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, successor, source), stored)
+	}
+	return nil
+}
+
 // listStoredGenerations serves a node that has no transport yet. mergeStoredGenerations reports a bad file.
 func (n *node) listStoredGenerations() []uint32 {
 	generations, _ := readGenerations(filepath.Join(n.DataDirectory, generationsFileName))
@@ -60,10 +69,16 @@ func (n *node) listStoredGenerations() []uint32 {
 // readGenerations accepts any number of nodes, because nodes can be added.
 func readGenerations(path string) (generations layout.Generations, err error) {
 	content, err := nodefile.Read(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	case err != nil:
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeGenerations(content)
+}
+
+func decodeGenerations(content []byte) (generations layout.Generations, err error) {
+	switch {
 	case len(content)%4 == 0:
 		for encoded := range slices.Chunk(content, 4) {
 			generations = append(generations, layout.Generation(binary.LittleEndian.Uint32(encoded)))
@@ -86,9 +101,13 @@ func (n *node) saveGenerations(generations layout.Generations) error {
 }
 
 func (n *node) writeGenerations(generations layout.Generations) error {
-	content, err := binary.Append([]byte{wideGenerationsFormat}, binary.LittleEndian, generations)
-	if err != nil {
-		return err
+	return n.directory.ReplaceFile(generationsFileName, nodefile.AppendChecksum(encodeGenerations(generations)))
+}
+
+func encodeGenerations(generations layout.Generations) []byte {
+	content := []byte{wideGenerationsFormat}
+	for _, generation := range generations {
+		content = binary.LittleEndian.AppendUint64(content, uint64(generation))
 	}
-	return n.directory.ReplaceFile(generationsFileName, nodefile.AppendChecksum(content))
+	return content
 }

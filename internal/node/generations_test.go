@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 	"heathmoor.example/checkoutdb/internal/storage/store"
@@ -82,5 +83,45 @@ func TestGenerationsOfEarlierReleasesAreRead(t *testing.T) {
 	}
 	if generations, err := readGenerations(path); err != nil || !slices.Equal(generations, layout.Generations{2, 0, 257}) {
 		t.Errorf("read %v with the error %v; expected [2 0 257]", generations, err)
+	}
+}
+
+func TestOnlyCertifiedGenerationsOfClusterFileAreAnnounced(t *testing.T) {
+	n := newUnstartedNode(t, 1)
+	replaced, err := n.config.ReplaceNode("node-1", "", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.ConfigDirectory = t.TempDir()
+	if err := replaced.ExportNode(n.Name, n.ConfigDirectory); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(n.ConfigDirectory, config.FileName)
+	content, err := os.ReadFile(path)
+	edited := strings.Replace(string(content), "name = \"node-0\"\n", "name = \"node-0\"\ngeneration = 4000000000\n", 1)
+	if err := errors.Join(err, os.WriteFile(path, []byte(edited), 0o600), n.loadConfig()); err != nil || edited == string(content) {
+		t.Fatalf("the edit has failed, with the error %v", err)
+	}
+	reloaded, err := n.loadClusterFile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, loaded := range []*config.Config{n.config, reloaded} {
+		if actual, expected := listGenerations(loaded), listGenerations(replaced); !slices.Equal(actual, expected) {
+			t.Errorf("the generations are %v, expected %v", actual, expected)
+		}
+		if generation := n.listPeers(loaded)[0].AddressGeneration; generation != 4000000000 {
+			t.Errorf("the node itself accepts generation %d of node-0, expected only that of its file", generation)
+		}
+	}
+}
+
+func TestRemovedBoundMachineDoesNotStart(t *testing.T) {
+	n := newUnstartedNode(t, 0)
+	n.self.ID, n.generations[0] = 0, layout.NewGeneration(1, n.self.Machine, 0)
+	stored := slices.Clone(n.generations)
+	stored[n.self.Machine] = layout.RetiredGeneration
+	if err := errors.Join(n.openDirectory(0), n.saveGenerations(stored), n.mergeStoredGenerations(), n.closeDisk()); !errors.Is(err, ErrRetired) {
+		t.Errorf("the error is %v, expected ErrRetired", err)
 	}
 }

@@ -169,7 +169,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	case <-ctx.Done():
 	}
 	if err = context.Cause(stopped); err != nil && !errors.Is(err, errRestart) {
-		err = n.markRetirement(err, n.router.transport.ListGenerations().Get(n.self.ID))
+		err = n.markRetirement(err, n.router.transport.ListGenerations())
 		n.Logger.Error("this node cannot continue, and its peers refuse it", "error", err)
 	}
 	n.drain(server)

@@ -43,7 +43,10 @@ func (n *node) listPeerProblems() (problems []control.Problem) {
 func (n *node) listPeers(clusterConfig *config.Config) []transport.Peer {
 	peers := make([]transport.Peer, len(clusterConfig.Nodes))
 	for i, peer := range clusterConfig.ListMachines() {
-		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, AddressGeneration: peer.Generation, Generation: n.generations.Get(peer.ID)}
+		peers[i] = transport.Peer{
+			Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress,
+			AddressGeneration: clusterConfig.GetConfiguredGeneration(peer), Generation: n.generations.Get(peer.ID),
+		}
 	}
 	// A binding also moves a retired machine to the index that its spare has left.
 	isBound := func(node layout.NodeID) bool {

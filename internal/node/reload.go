@@ -13,7 +13,9 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api"
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 const (
@@ -96,7 +98,7 @@ func (n *node) loadClusterFile() (*config.Config, error) {
 	if !slices.EqualFunc(keptNodes, previous.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
 		return nil, fmt.Errorf("%s differs in its gateway nodes or spares from the running node's; nodes can only be added, by add-nodes", config.FileName)
 	}
-	return clusterConfig, nil
+	return clusterConfig.OmitUncertifiedGenerations(), nil
 }
 
 // newAPIReload returns a function that reloads the tokens and the certificate of server even if the cluster file is invalid.
@@ -116,5 +118,6 @@ func (n *node) reloadPeers() error {
 	if err != nil {
 		return err
 	}
+	n.router.post(message.GetGroupPort(n.layout.Metadata.ID), metadata.FileReloaded{Configured: loaded.GetTopology()})
 	return n.raiseGenerations()
 }

@@ -69,6 +69,7 @@ func (n *node) loadConfig() error {
 	if n.self, err = file.FindNode(n.Name); err != nil {
 		return err
 	}
+	file = file.OmitUncertifiedGenerations()
 	path := filepath.Join(n.DataDirectory, nodefile.TopologyName)
 	stored, err := n.readTopology(path)
 	if err != nil {
@@ -96,14 +97,15 @@ func (n *node) loadConfig() error {
 	if n.self.Generation > configured.Generation {
 		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", configured.Generation, n.Name, n.self.Generation, path)
 	}
+	n.self.Generation = configured.Generation // LoadPeerCredentials refuses it if it is uncertified.
 	n.topology.applied, n.topology.isStored = stored, stored != nil
 	n.topology.hasAdopted, n.topology.mayRestart, n.topology.mustDiscard = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	return nil
 }
 
-// markRetirement adds ErrRetired to cause if the node's generation current is that of another machine.
-func (n *node) markRetirement(cause error, current layout.Generation) error {
-	if current == layout.RetiredGeneration || current.GetMachine(n.self.ID) != n.self.Machine {
+// markRetirement adds ErrRetired to cause if generations retire this machine, or give its node to another one.
+func (n *node) markRetirement(cause error, generations layout.Generations) error {
+	if generations.Get(layout.NodeID(n.self.Machine)) == layout.RetiredGeneration || generations.Get(n.self.ID).GetMachine(n.self.ID) != n.self.Machine {
 		return fmt.Errorf("%w: %w", ErrRetired, cause)
 	}
 	return cause

@@ -29,6 +29,9 @@ type StateMachine struct {
 	leader   *leader // nil on a follower
 }
 
+// FileReloaded is the event that replaces the argument of NewStateMachine, so that a leader registers later certificates.
+type FileReloaded struct{ Configured *layout.Topology }
+
 // NewStateMachine takes the topology of the node's cluster file.
 func NewStateMachine(configured *layout.Topology, outbox message.Outbox, logger *slog.Logger) *StateMachine {
 	return &StateMachine{configured: configured, outbox: outbox, logger: logger}
@@ -100,6 +103,8 @@ func (s *StateMachine) Receive(_ time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case topologyAdopted:
 		s.adopted = event.topology
+	case FileReloaded:
+		s.configured = event.Configured
 	case reportsSubmitted:
 		if s.leader != nil {
 			s.leader.addReports(event.reports)

@@ -187,3 +187,15 @@ func FuzzReadReportMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestLeaderRegistersCertificateOfReloadedFile(t *testing.T) {
+	l := newTestLeader()
+	l.runTicks(8)
+	reloaded := l.fixture.topology.Clone()
+	reloaded.Machines[7].Generation = 5
+	l.post(FileReloaded{reloaded})
+	l.runTicks(2)
+	if generation := l.StateMachine.topology.Machines[7].Generation; generation != 5 {
+		t.Errorf("the committed generation is %d, expected 5", generation)
+	}
+}

@@ -56,6 +56,16 @@ func (g Generations) Get(node NodeID) Generation {
 	return g[node]
 }
 
+// FindSuccessor returns the generation that fences a process which runs node in generation. A bound machine is also fenced
+// by the entry at its own index, which is the only one that its removal raises.
+func (g Generations) FindSuccessor(node NodeID, generation Generation) (successor Generation, isFenced bool) {
+	if successor = g.Get(node); successor > generation || generation.GetBindingNumber() == 0 {
+		return successor, successor > generation
+	}
+	successor = g.Get(NodeID(generation.GetMachine(node)))
+	return successor, successor > Generation(uint32(generation))
+}
+
 // ListValidCertificates returns the lowest certificate generation that is not revoked, by MachineID.
 func (g Generations) ListValidCertificates() []uint32 {
 	lowest := make([]uint32, len(g))

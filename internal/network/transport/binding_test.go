@@ -154,3 +154,37 @@ func TestOlderBinaryIsRefusedOnlyAfterActivation(t *testing.T) {
 		return strings.HasSuffix(old.ListRefusedPeers()[1], "cluster version 2") && strings.HasSuffix(finalized.ListRefusedPeers()[0], "cluster version 2")
 	})
 }
+
+func TestRemovalFencesBoundMachine(t *testing.T) {
+	nodes := createSetWithSpares(t, 1)
+	other, spare := nodes[1], nodes[2]
+	var isReplaced atomic.Bool
+	spare.options.OnReplaced = func(error) { isReplaced.Store(true) }
+	spare.bindMachine(0, 1)
+	startNodes(t, other, spare)
+	sendUntilDelivered(t, spare, other)
+	requireNoError(t, other.RaiseGenerations(layout.Generations{2: layout.RetiredGeneration}))
+	requireNoDelivery(t, spare, other)
+	requireCondition(t, "the removed process learns of its removal", func() bool {
+		spare.sendSequence(other, 8)
+		return isReplaced.Load()
+	})
+}
+
+func TestGenerationOfClusterFileIsEnforcedOnlyLocally(t *testing.T) {
+	nodes, _ := createNodes(t, "aaa")
+	member, edited, other := nodes[0], nodes[1], nodes[2]
+	for i := range nodes {
+		member.options.Peers[i].Neighbors = nil // no relays
+	}
+	edited.options.Peers = slices.Clone(edited.options.Peers)
+	edited.options.Peers[0].AddressGeneration = 7
+	startNodes(t, nodes...)
+	requireNoDelivery(t, member, edited)
+	sendUntilDelivered(t, edited, other)
+	sendUntilDelivered(t, member, other)
+	requireCondition(t, "the refusal is reported", func() bool {
+		member.sendSequence(edited, 8)
+		return strings.HasSuffix(edited.ListRefusedPeers()[0], "cluster.toml has 7")
+	})
+}

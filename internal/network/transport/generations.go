@@ -84,8 +84,9 @@ func (t *Transport) RaiseGenerations(generations layout.Generations) error {
 			t.options.Logger.Info("a node was replaced; its earlier machines are refused", "peer", p.Name, "generation", raised[id])
 		}
 	}
-	if self := t.options.Self; raised[self] != known[self] && t.options.OnReplaced != nil {
-		t.options.OnReplaced(t.checkGeneration(table, t.self))
+	_, wasReplaced := known.FindSuccessor(t.self.Node, t.self.Generation)
+	if err := t.checkGeneration(table, t.self); err != nil && !wasReplaced && t.options.OnReplaced != nil {
+		t.options.OnReplaced(err)
 	}
 	return nil
 }
@@ -102,9 +103,18 @@ func (t *Transport) adoptGenerations(encoded []byte) error {
 // checkGeneration returns an error if table shows that one of machines has been replaced.
 func (t *Transport) checkGeneration(table *generationTable, machines ...machine) error {
 	for _, m := range machines {
-		if current := table.byNode.Get(m.Node); m.Generation < current {
+		if current, isFenced := table.byNode.FindSuccessor(m.Node, m.Generation); isFenced {
 			return fmt.Errorf("generation %v of node %s was replaced by generation %v", m.Generation, t.getDirectory()[m.Node].Name, current)
 		}
+	}
+	return nil
+}
+
+// checkConfiguredGeneration refuses a certificate that only this node's cluster file retires. No peer learns of that.
+func (t *Transport) checkConfiguredGeneration(subject machine) error {
+	configured := layout.Generation(t.getDirectory()[subject.Node].AddressGeneration)
+	if subject.Generation < configured && t.checkGeneration(t.generations.Load(), subject) == nil {
+		return incompatibilityError(fmt.Sprintf("certificate has generation %v, but this node's cluster.toml has %v", subject.Generation, configured))
 	}
 	return nil
 }

@@ -172,7 +172,9 @@ func (t *Transport) acceptHello(s *session) error {
 		return err
 	}
 	s.remote = subject
-	s.received, err = t.readHello(s.tls)
+	if s.received, err = t.readHello(s.tls); err == nil {
+		err = t.checkConfiguredGeneration(subject)
+	}
 	if s.received.BindingNumber > 0 && t.mayBindMachine(subject.Node, s.received.Sender) {
 		s.remote = machine{s.received.Sender, layout.NewGeneration(s.received.BindingNumber, layout.MachineID(subject.Node), uint32(subject.Generation))}
 	}

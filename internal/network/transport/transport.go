@@ -41,7 +41,7 @@ const (
 // Peer describes one machine, and the node with the same index. A node's generation says which machine runs it.
 type Peer struct {
 	Name, Zone, Address string
-	// AddressGeneration is the generation of the certificate to which Address belongs.
+	// AddressGeneration is the generation of the certificate to which Address belongs. Handshakes refuse earlier ones.
 	AddressGeneration uint32
 	// Generation is the node's highest one known at the start. That of Self is the generation of this process.
 	Generation layout.Generation
