@@ -477,6 +477,7 @@ paths:
       operationId: getTopology
       tags: [admin]
       summary: Read this node's copy of the topology, which can be outdated
+      description: It also accepts the token that commands send, the hexadecimal HMAC-SHA256 of "topology" with the admin token as its key
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -13,6 +13,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 const nodeTLSScript = `
@@ -95,6 +96,7 @@ func TestStorefrontsRefuseRetiredKeys(t *testing.T) {
 	// Without the metadata group, the command cannot know which machines are retired.
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	requireCommandError(t, c.Cluster, "no confirmation", "trust-bundle", "--timeout", "1s")
+	requireCommandError(t, c.Cluster, "needs the current topology", "haproxy", "--timeout", "1s")
 
 	// Nor can replace-node, which must not trust the dead machine again.
 	c.RequireNoError(os.Rename(offlinePath, keyPath))
@@ -105,5 +107,20 @@ func TestStorefrontsRefuseRetiredKeys(t *testing.T) {
 	for _, url := range []string{spareURL, startKeyServer(t, clusterConfig, rotated.Name)} {
 		requireTrust(t, url, bundlePath, true)
 		requireTrust(t, url, authorityPath, true)
+	}
+}
+
+func TestHAProxyFileNeedsNoTopologyBeforeBootstrap(t *testing.T) {
+	t.Parallel()
+	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: clustertest.ReservePorts(t, 10*devcluster.PortsPerNode)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	created, err := config.Create(t.TempDir(), topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if output, err := clustertest.RunCommand(t, "haproxy", "--config", created.Directory); err != nil || !strings.Contains(output, created.Nodes[0].APIAddress) {
+		t.Errorf("got the error %v, expected a file with %s", err, created.Nodes[0].APIAddress)
 	}
 }

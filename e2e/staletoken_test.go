@@ -26,6 +26,7 @@ func TestCommandsAvoidNodeWithPreviousAdminToken(t *testing.T) {
 	if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/status", tokens.Admin[0], "", ""); response.StatusCode != http.StatusUnauthorized {
 		t.Fatalf("the first node answered the new token with %s, expected 401", body)
 	}
+	c.RequireNoError(os.Remove(filepath.Join(c.GetConfigDirectory(), "admin.token.previous"))) // Otherwise commands use that token.
 	accounts := filepath.Join(t.TempDir(), "accounts.csv")
 	c.RequireNoError(os.WriteFile(accounts, []byte("customer,balance\nann,1\nbea,2\ncid,3\ndan,4\neve,5\n"), 0o600))
 	targets := "--targets=" + c.GetConfig().Nodes[0].Name + "," + c.GetConfig().Nodes[1].Name

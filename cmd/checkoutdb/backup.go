@@ -128,6 +128,7 @@ func (f *maintenanceFlags) runCopy(run func(*backup.Cluster, *backup.Progress) (
 	if err != nil {
 		return err
 	}
+	printAssumption(cluster.DescribeAssumption())
 	var progress backup.Progress
 	stopProgressBar := startProgressBar(func() (float64, string) {
 		itemCount, fraction := progress.Get()

@@ -31,6 +31,7 @@ func (c *bootstrapCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printAssumption(client.DescribeAssumption())
 	isCreated := false
 	if err := bootstrap.Run(ctx, client, bootstrap.Options{ConfirmedDisks: c.ConfirmDisks, OnWait: printWaitCause, OnCreation: func() { isCreated = true }}); err != nil {
 		return err
@@ -54,3 +55,9 @@ func (c *bootstrapCommand) Run(ctx context.Context) error {
 }
 
 func printWaitCause(cause error) { fmt.Fprintf(os.Stderr, "Waiting:\n%v\n", cause) }
+
+func printAssumption(assumption string) {
+	if assumption != "" {
+		fmt.Fprintln(os.Stderr, assumption)
+	}
+}

@@ -39,8 +39,8 @@ func (c *replaceNodeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if access, err := operator.LoadAdminAccess(c.Config); err == nil {
-		if node, _ := access.Config.FindNode(c.Name); node.IsRetired {
+	if client, err := operator.NewClient(c.Config); err == nil {
+		if node, _ := client.Config.FindNode(c.Name); client.IsRetired(node) {
 			return fmt.Errorf("node %s is retired for good; use add-nodes to register the new machine as a spare", c.Name)
 		}
 	}
@@ -62,6 +62,7 @@ func (c *rotateTokenCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	_, _ = operator.NewClient(c.Config) // It stores the retirements, so that they reach each directory with the new token.
 	if c.Finish {
 		if err := clusterConfig.FinishTokenRotation(c.Role); err != nil {
 			return err

@@ -39,6 +39,7 @@ func (c *recoverQuorumCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printAssumption(client.DescribeAssumption())
 	for i, name := range c.Lost {
 		c.Lost[i] = strings.TrimSpace(name)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -21,12 +20,9 @@ func (c *trustBundleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Only the metadata group's leader knows of every retirement. An empty change reads its topology.
-	topology, err := c.changeTopology(ctx, client, control.TopologyChange{})
-	if err != nil {
-		return err
-	}
-	view, err := client.Config.ApplyTopology(topology)
+	ctx, cancel := c.limitDuration(ctx)
+	defer cancel()
+	view, err := client.ReadCurrentConfig(ctx)
 	if err != nil {
 		return err
 	}

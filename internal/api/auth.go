@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+
+	"heathmoor.example/checkoutdb/internal/config"
 )
 
 // role is the access that a token gives, or that an endpoint needs.
@@ -15,6 +17,7 @@ const (
 	admin
 	metricsReader
 	eventsReader
+	topologyReader
 )
 
 func (r role) includes(required role) bool { return r == required || r == admin }
@@ -27,6 +30,11 @@ func convertTokens(tokens []string) [][]byte {
 		}
 	}
 	return converted
+}
+
+func (s *settings) acceptTokens(tokens config.Tokens) {
+	s.adminTokens, s.storefrontTokens, s.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
+	s.eventsTokens, s.topologyTokens = convertTokens(tokens.Events), convertTokens(config.DeriveTopologyTokens(tokens.Admin))
 }
 
 // authenticate returns the role of an Authorization header.
@@ -45,6 +53,8 @@ func (s *settings) authenticate(header []byte) role {
 		return metricsReader
 	case containsToken(s.eventsTokens, token):
 		return eventsReader
+	case containsToken(s.topologyTokens, token):
+		return topologyReader
 	}
 	return anonymous
 }

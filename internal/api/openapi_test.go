@@ -31,7 +31,7 @@ func TestOpenAPIHasEveryEndpointAndCode(t *testing.T) {
 		var operation struct{ Tags []string }
 		node := document.Paths[path][strings.ToLower(method)]
 		requireNoError(t, node.Decode(&operation))
-		expectEqual(t, "tag of "+endpoint.pattern, []string{"open", "storefront", "admin", "metrics", "events"}[endpoint.role], strings.Join(operation.Tags, ","))
+		expectEqual(t, "tag of "+endpoint.pattern, []string{"open", "storefront", "admin", "metrics", "events", "admin"}[endpoint.role], strings.Join(operation.Tags, ","))
 	}
 	var codes []string
 	for outcome := range render.OutcomeCount {

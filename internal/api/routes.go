@@ -84,7 +84,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/stats", "get_stats", admin, unshed, handler{start: (*exchange).handleStats}},
 		{"GET /v1/overview", "get_overview", admin, unshed, handler{start: (*exchange).handleOverview}},
 		{"POST /v1/recover-quorum", "recover_quorum", admin, unshed, handler{start: (*exchange).handleRecoverQuorum}},
-		{"GET /v1/topology", "get_topology", admin, unshed, handler{start: (*exchange).handleGetTopology}},
+		{"GET /v1/topology", "get_topology", topologyReader, unshed, handler{start: (*exchange).handleGetTopology}},
 		{"POST /v1/topology/changes", "change_topology", admin, bulkWrite, handler{start: (*exchange).handleChangeTopology}},
 		{"POST /v1/bootstrap", "bootstrap", admin, unshed, handler{start: (*exchange).handleBootstrap}},
 		{"POST /v1/groups/{group}/maintenance?all_groups", "maintain_group", admin, bulkWrite, handler{start: (*exchange).handleMaintenance}},

@@ -136,6 +136,7 @@ type settings struct {
 	config                                                     *config.Config
 	tokens                                                     config.Tokens
 	adminTokens, storefrontTokens, metricsTokens, eventsTokens [][]byte
+	topologyTokens                                             [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
 	validity  validity
@@ -205,8 +206,6 @@ func (s *Server) Reload(config *config.Config) error {
 		err = fmt.Errorf("load API tokens: %w", err)
 	}
 	loaded.config, loaded.tokens = config, tokens
-	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
-	loaded.eventsTokens = convertTokens(tokens.Events)
 	node := config.Nodes[s.node]
 	if previous == nil {
 		s.boundAddress = cmp.Or(s.boundAddress, node.APIAddress)
@@ -233,6 +232,7 @@ func (s *Server) SetConfig(config *config.Config) {
 }
 
 func (s *Server) storeSettings(loaded *settings) {
+	loaded.acceptTokens(loaded.tokens)
 	loaded.collector = statuspage.NewCollector(statuspage.Options{
 		Config: loaded.config, Node: s.node, AdminTokens: loaded.tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
 		ListGenerations: s.listGenerations,

@@ -205,6 +205,23 @@ func (c *Config) LoadAPIClientTLS() (*tls.Config, error) {
 
 // LoadAPIClientTLSForGenerations also refuses the keys that the result of listGenerations retires, unless that function is nil.
 func (c *Config) LoadAPIClientTLSForGenerations(listGenerations func() []uint32) (*tls.Config, error) {
+	return c.loadAPIClientTLS(func(name string) uint32 {
+		if index := c.findMachineIndex(name); index >= 0 && listGenerations != nil {
+			if generations := listGenerations(); index < len(generations) {
+				return generations[index]
+			}
+		}
+		return 0
+	})
+}
+
+// LoadAPIClientTLSForRetiredKeys also refuses the keys that getRetiredKeys returns at the time of a handshake.
+func (c *Config) LoadAPIClientTLSForRetiredKeys(getRetiredKeys func() RetiredKeys) (*tls.Config, error) {
+	return c.loadAPIClientTLS(func(name string) uint32 { return getRetiredKeys()[name] })
+}
+
+// loadAPIClientTLS takes a function that returns the lowest valid generation of a machine, in addition to that in c.
+func (c *Config) loadAPIClientTLS(getValidGeneration func(name string) uint32) (*tls.Config, error) {
 	pool, err := x509.SystemCertPool()
 	if err != nil {
 		return nil, err
@@ -220,24 +237,21 @@ func (c *Config) LoadAPIClientTLSForGenerations(listGenerations func() []uint32)
 		return nil, err
 	}
 	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12, VerifyConnection: func(state tls.ConnectionState) error {
-		return c.checkRevocation(state.PeerCertificates[0], clusterRoots, listGenerations)
+		leaf := state.PeerCertificates[0]
+		return c.checkRevocation(leaf, clusterRoots, getValidGeneration(leaf.Subject.CommonName))
 	}}, nil
 }
 
-// checkRevocation refuses a node certificate of an earlier generation. A later one means only that c is outdated.
-func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool, listGenerations func() []uint32) error {
-	machines := c.ListMachines()
-	index := slices.IndexFunc(machines, func(node Node) bool { return node.Name == leaf.Subject.CommonName })
-	if index < 0 {
-		return nil
-	}
-	known := c.GetConfiguredGeneration(machines[index])
-	if machines[index].IsRetired {
-		known = uint32(layout.RetiredGeneration)
-	}
-	if listGenerations != nil {
-		if generations := listGenerations(); index < len(generations) {
-			known = max(known, generations[index])
+func (c *Config) findMachineIndex(name string) int {
+	return slices.IndexFunc(c.ListMachines(), func(node Node) bool { return node.Name == name })
+}
+
+// checkRevocation refuses a node certificate below the generation known, or below that in c. A later one means only that c is outdated.
+func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool, known uint32) error {
+	if index := c.findMachineIndex(leaf.Subject.CommonName); index >= 0 {
+		machine := c.ListMachines()[index]
+		if known = max(known, c.GetConfiguredGeneration(machine)); machine.IsRetired {
+			known = uint32(layout.RetiredGeneration)
 		}
 	}
 	generation, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32)

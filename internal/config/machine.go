@@ -69,6 +69,7 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 	files := []exportedFile{
 		{authorityFile, publicFileMode},
 		{apiAuthorityFile, publicFileMode},
+		{RetiredKeysFile, publicFileMode},
 		{filepath.Join(nodeDirectory, nodeCertificateFile), publicFileMode},
 		{filepath.Join(nodeDirectory, nodeKeyFile), secretFileMode},
 	}

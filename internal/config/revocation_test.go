@@ -26,3 +26,19 @@ func TestAPIClientRefusesCertificateOfEarlierGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestAPIClientRefusesStoredRetiredKeys(t *testing.T) {
+	config := createTestConfig(t)
+	requireNoError(t, config.SaveRetiredKeys(RetiredKeys{config.Nodes[0].Name: 7}))
+	stored, err := config.LoadRetiredKeys()
+	requireNoError(t, err)
+	clientTLS, err := config.LoadAPIClientTLSForRetiredKeys(func() RetiredKeys { return stored })
+	requireNoError(t, err)
+	for _, node := range config.Nodes[:2] {
+		pair, _, err := config.LoadPeerCredentials(node)
+		requireNoError(t, err)
+		if err := clientTLS.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}}); (err != nil) != (node.ID == 0) {
+			t.Errorf("node %s: error = %v, expected one only for the first node", node.Name, err)
+		}
+	}
+}

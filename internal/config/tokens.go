@@ -2,7 +2,10 @@ package config
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +47,21 @@ func (c *Config) getTokenPath(role TokenRole) string {
 }
 
 func generateToken() string { return rand.Text() }
+
+// DeriveTopologyTokens returns, for each of adminTokens, a token that can only read the topology and does not reveal its source.
+func DeriveTopologyTokens(adminTokens []string) (derived []string) {
+	for _, token := range adminTokens {
+		derived = append(derived, hashToken("topology", token))
+	}
+	return derived
+}
+
+// hashToken is HMAC-SHA256 in hexadecimal, so the result for one purpose gives none for another.
+func hashToken(purpose, token string) string {
+	hash := hmac.New(sha256.New, []byte(token))
+	hash.Write([]byte(purpose))
+	return hex.EncodeToString(hash.Sum(nil))
+}
 
 func writeToken(path, token string) error { return writeFile(path, []byte(token+"\n"), secretFileMode) }
 

@@ -58,6 +58,9 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 	}, nil
 }
 
+// DescribeAssumption is that of operator.Client.
+func (c *Cluster) DescribeAssumption() string { return c.client.DescribeAssumption() }
+
 // checkClusterVersion refuses a later version, whose new tables a backup would lack.
 func checkClusterVersion(live *config.Config) error {
 	return version.CheckSupported(max(live.GetTopology().ClusterVersion, version.Supported.Min))

@@ -3,6 +3,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -22,9 +24,13 @@ const (
 
 // Client sends requests with the admin token to the nodes of one cluster.
 type Client struct {
-	Config     *config.Config
-	adminToken string
-	httpClient *http.Client
+	Config *config.Config
+	// adminTokens has two tokens during a rotation. A request tries the second after a refusal of the first.
+	adminTokens []string
+	httpClient  *http.Client
+	retirements *retirementStore
+	// discoveryError says why the last FollowTopology got no topology.
+	discoveryError error
 }
 
 // ResponseError is a response with a status code other than 2xx.
@@ -37,11 +43,20 @@ func (e *ResponseError) Error() string {
 	return fmt.Sprintf("status %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Detail)
 }
 
+func isUnauthorized(err error) bool {
+	response, isResponse := errors.AsType[*ResponseError](err)
+	return isResponse && response.StatusCode == http.StatusUnauthorized
+}
+
 // AdminAccess is what a command needs to call a cluster's admin endpoints.
 type AdminAccess struct {
 	Config *config.Config
-	Token  string
-	TLS    *tls.Config
+	// Token is the one that the nodes accept, which during a rotation may be the previous one.
+	Token string
+	// TLS refuses the keys of retired machines.
+	TLS *tls.Config
+	// client is nil unless LoadAdminAccess has set it.
+	client *Client
 }
 
 // LoadAdminAccess reads a configuration directory, and asks the cluster for its machines; see FollowTopology.
@@ -54,18 +69,21 @@ func LoadAdminAccess(configDirectory string) (*AdminAccess, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := clusterConfig.LoadAPIClientTLS()
-	if err != nil {
+	slices.Reverse(tokens.Admin) // Every node has the previous token, but the new one only after its distribution.
+	retirements := &retirementStore{config: clusterConfig}
+	if retirements.keys, err = clusterConfig.LoadRetiredKeys(); err != nil {
 		return nil, err
 	}
-	access := &AdminAccess{Config: clusterConfig, Token: tokens.Admin[0], TLS: tlsConfig}
-	followed, err := access.NewClient(&http.Transport{DisableKeepAlives: true}, requestTimeout).FollowTopology(context.Background())
-	if err != nil || followed.Config == clusterConfig {
-		return access, err
+	access := &AdminAccess{client: &Client{Config: clusterConfig, adminTokens: tokens.Admin, retirements: retirements}}
+	if access.TLS, err = clusterConfig.LoadAPIClientTLSForRetiredKeys(retirements.getKeys); err != nil {
+		return nil, err
 	}
-	access.Config = followed.Config
-	access.TLS, err = access.Config.LoadAPIClientTLS() // It refuses the keys of retired machines.
-	return access, err
+	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
+	if access.client, err = access.NewClient(&http.Transport{DisableKeepAlives: true}, requestTimeout).FollowTopology(context.Background()); err != nil {
+		return nil, err
+	}
+	access.Config, access.Token = access.client.Config, access.client.adminTokens[0]
+	return access, nil
 }
 
 // NewClient reads a configuration directory.
@@ -74,14 +92,20 @@ func NewClient(configDirectory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
-	return access.NewClient(&http.Transport{DisableKeepAlives: true}, requestTimeout), nil
+	return access.client, nil
 }
 
 // NewClient sets the TLS configuration of transport. timeout limits each request.
 func (a *AdminAccess) NewClient(transport *http.Transport, timeout time.Duration) *Client {
 	transport.TLSClientConfig = a.TLS
-	return &Client{Config: a.Config, adminToken: a.Token, httpClient: &http.Client{Transport: transport, Timeout: timeout}}
+	client := *cmp.Or(a.client, &Client{Config: a.Config, adminTokens: []string{a.Token}, retirements: new(retirementStore)})
+	client.httpClient = &http.Client{Transport: transport, Timeout: timeout}
+	return &client
+}
+
+// IsRetired also uses what earlier commands have learned, which c.Config lacks while the cluster is down.
+func (c *Client) IsRetired(node config.Node) bool {
+	return node.IsRetired || c.retirements.getKeys().HasRetiredMachine(node.Name)
 }
 
 // Call sends body as JSON to one node and decodes the response into result. Either may be nil.
@@ -107,12 +131,21 @@ func (c *Client) exchangeJSON(ctx context.Context, node config.Node, method, pat
 }
 
 // SendRequest returns the body of one node's response, or a *ResponseError if its status code is not 2xx.
-func (c *Client) SendRequest(ctx context.Context, node config.Node, method, path, contentType string, body []byte) ([]byte, error) {
+func (c *Client) SendRequest(ctx context.Context, node config.Node, method, path, contentType string, body []byte) (response []byte, err error) {
+	for _, token := range c.adminTokens {
+		if response, err = c.sendWithToken(ctx, node, method, path, contentType, body, token); !isUnauthorized(err) {
+			break
+		}
+	}
+	return response, err
+}
+
+func (c *Client) sendWithToken(ctx context.Context, node config.Node, method, path, contentType string, body []byte, token string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.Config.GetAPIURL(node)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set("Checkoutdb-Cluster", c.Config.ClusterID)
 	if len(body) > 0 {
 		request.Header.Set("Content-Type", contentType)

@@ -221,6 +221,9 @@ func (c *Client) CancelResize(ctx context.Context) (isCancelled bool, err error)
 		defer cancel()
 		_ = RunInParallel(driver.Members[:], func(member layout.NodeID) error { // The topology shows the effect.
 			_, err := c.SendRequest(attemptContext, c.Config.Nodes[member], http.MethodPost, "/v1/groups/"+driver.Name+"/maintenance", "application/octet-stream", request)
+			if err == nil {
+				cancel()
+			}
 			return err
 		})
 		return fmt.Errorf("group %s, which must log the cancellation, has not published it", driver.Name)

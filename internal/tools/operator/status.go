@@ -20,6 +20,9 @@ const replacedNodeProblem control.ProblemKind = "replaced_node"
 
 // GetStatus returns one node's own view.
 func (c *Client) GetStatus(ctx context.Context, node config.Node) (control.Status, error) {
+	if c.retirements.getKeys().HasRetiredMachine(node.Name) { // c.Config lacks that while the cluster is down.
+		return control.Status{}, fmt.Errorf("the machine is retired, according to %s", config.RetiredKeysFile)
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var status control.Status
@@ -76,6 +79,7 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		report.standbyGroups = append(report.standbyGroups, report.summarizeGroup(group, statuses))
 	}
 	report.summarizeTopology(c.Config, statuses)
+	report.Topology.Assumption = c.DescribeAssumption()
 	return report
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -14,61 +13,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-const (
-	// topologyTimeout bounds what paused or unreachable nodes add to the start of every command.
-	topologyTimeout = time.Second
-	// changeTimeout exceeds the time for which a leader keeps a change waiting.
-	changeTimeout = 6 * time.Second
-	// Of maxTopologySourceCount nodes, the first topologyAnswerCount that have a corroborated topology suffice.
-	maxTopologySourceCount, topologyAnswerCount = 16, 3
-)
-
-// FollowTopology returns a client whose Config has the machines that the cluster uses now. It keeps the present ones
-// if no node knows better, because commands must also work on a cluster that is down.
-func (c *Client) FollowTopology(ctx context.Context) (*Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
-	defer cancel()
-	sources := c.selectTopologySources()
-	answers := make(chan topologyAnswer, len(sources))
-	for _, node := range sources {
-		go func() {
-			body, _ := c.SendRequest(ctx, node, http.MethodGet, "/v1/topology", "", nil)
-			topology, isCorroborated, _ := layout.DecodeCopy(body) // It is nil after either error.
-			answers <- topologyAnswer{topology, isCorroborated}
-		}()
-	}
-	return c.applyTopology(mergeAnswers(c.Config.GetTopology(), answers, len(sources)))
-}
-
-type topologyAnswer struct {
-	topology       *layout.Topology
-	isCorroborated bool
-}
-
-// mergeAnswers reads at most answerCount answers. It takes groups from uncorroborated ones only if there is no other,
-// because a node with a later disk has those of a resize that the cluster has given up.
-func mergeAnswers(known *layout.Topology, answers <-chan topologyAnswer, answerCount int) (newest *layout.Topology) {
-	if known.Epoch > 0 {
-		newest = known
-	}
-	var uncorroborated []*layout.Topology
-	usedCount := 0
-	for received := 0; received < answerCount && usedCount < topologyAnswerCount; received++ {
-		switch answer := <-answers; {
-		case answer.topology == nil || answer.topology.Epoch == 0:
-		case answer.isCorroborated:
-			newest, usedCount = newest.Merge(answer.topology), usedCount+1 // A binding can arrive within an epoch.
-		default:
-			uncorroborated = append(uncorroborated, answer.topology)
-		}
-	}
-	for _, topology := range uncorroborated {
-		if merged := newest.Merge(topology); usedCount == 0 || merged.HasSameGroups(newest) {
-			newest = merged
-		}
-	}
-	return newest
-}
+// changeTimeout exceeds the time for which a leader keeps a change waiting.
+const changeTimeout = 6 * time.Second
 
 // WaitForCutover returns a client with later groups than c has, after a node has answered that one of those is retired.
 func (c *Client) WaitForCutover(ctx context.Context) (followed *Client, err error) {
@@ -85,37 +31,52 @@ func (c *Client) WaitForCutover(ctx context.Context) (followed *Client, err erro
 
 func (c *Client) applyTopology(topology *layout.Topology) (_ *Client, err error) {
 	followed := *c
-	if topology != nil {
-		followed.Config, err = c.Config.ApplyTopology(topology)
-	}
+	followed.Config, err = c.Config.ApplyTopology(topology)
 	return &followed, err
 }
 
-// selectTopologySources takes the members of the metadata group, which learn of a change first, and spreads the others
-// over the cluster file, since those members may all have been replaced.
-func (c *Client) selectTopologySources() (sources []config.Node) {
-	for _, member := range c.Config.Layout.Metadata.Members {
-		sources = append(sources, c.Config.Nodes[member])
+// ReadCurrentConfig returns a view with every retirement, or fails when ctx ends. Only the metadata group's leader knows of
+// all bindings and removals, and an empty change reads them. A new certificate can reach other nodes first.
+func (c *Client) ReadCurrentConfig(ctx context.Context) (*config.Config, error) {
+	followed, topology, err := c.commitChange(ctx, control.TopologyChange{})
+	if err != nil {
+		return nil, err
 	}
-	others := slices.DeleteFunc(c.Config.ListActiveNodes(), func(node config.Node) bool { return slices.Contains(sources, node) })
-	count := min(len(others), maxTopologySourceCount-len(sources))
-	for i := range count {
-		sources = append(sources, others[i*len(others)/count])
+	if err := metadata.RegisterMachines(followed.Config.GetTopology().Machines)(topology, nil); err != nil {
+		return nil, err
 	}
-	return sources
+	return followed.Config.ApplyTopology(topology)
+}
+
+// IsBeforeBootstrap reports whether the directory awaits its bootstrap, and nothing shows that a copy of it has run one.
+func (c *Client) IsBeforeBootstrap() bool {
+	record, err := c.Config.LoadBootstrapRecord()
+	return err == nil && record.IsPending() && c.retirements.getKeys() == nil && !isUnauthorized(c.discoveryError)
 }
 
 // ChangeTopology repeats change until the metadata group has committed or refused it, or ctx ends.
 func (c *Client) ChangeTopology(ctx context.Context, change control.TopologyChange) (*layout.Topology, error) {
+	_, committed, err := c.commitChange(ctx, change)
+	return committed, err
+}
+
+// commitChange also returns the client that has submitted change.
+func (c *Client) commitChange(ctx context.Context, change control.TopologyChange) (*Client, *layout.Topology, error) {
 	var result changeResult
-	err := WaitUntil(ctx, func() error {
-		if c, result.refusal = c.FollowTopology(ctx); result.refusal == nil {
-			change.ExpectedEpoch = new(c.Config.GetTopology().Epoch)
-			result = c.submitChange(ctx, change)
+	err := WaitUntil(ctx, func() (err error) {
+		if c, err = c.FollowTopology(ctx); err != nil {
+			result = changeResult{refusal: err}
+			return nil
 		}
+		change.ExpectedEpoch = new(c.Config.GetTopology().Epoch)
+		result = c.submitChange(ctx, change)
 		return result.failure
 	})
-	return result.committed, errors.Join(err, result.refusal)
+	if err := errors.Join(err, result.refusal); err != nil {
+		return nil, nil, err
+	}
+	c.retirements.recordTopology(result.committed, false)
+	return c, result.committed, nil
 }
 
 // changeResult has one of its fields. A repeat can end a failure, but not a refusal.

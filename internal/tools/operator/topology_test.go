@@ -10,11 +10,8 @@ func TestCommandIgnoresGroupsOfLaterDisk(t *testing.T) {
 	copied := &layout.Topology{Epoch: 2, Groups: []layout.PlacedGroup{{}}}
 	later := &layout.Topology{Epoch: 9, Groups: []layout.PlacedGroup{{Group: layout.Group{State: layout.DeletedGroup}}, {Group: layout.Group{ID: 1, Step: 1}}}}
 	for isClusterUp, expected := range map[bool]*layout.Topology{true: copied, false: later} {
-		answers := make(chan topologyAnswer, 3)
-		answers <- topologyAnswer{later, false}
-		answers <- topologyAnswer{copied, isClusterUp}
-		answers <- topologyAnswer{}
-		if actual := mergeAnswers(new(layout.Topology), answers, len(answers)); !actual.HasSameGroups(expected) {
+		answers := []topologyAnswer{{topology: later}, {topology: copied, isCorroborated: isClusterUp}, {}}
+		if actual := mergeAnswers(new(layout.Topology), answers); !actual.HasSameGroups(expected) {
 			t.Errorf("with isClusterUp %t, the groups are %+v, expected %+v", isClusterUp, actual.Groups, expected.Groups)
 		}
 	}

@@ -15,6 +15,8 @@ type TopologyReport struct {
 	ClusterVersion version.Version `json:"cluster_version"`
 	Operations     []string        `json:"operations,omitempty"`
 	MetadataGroup  GroupReport     `json:"metadata_group"`
+	// Assumption is empty unless no node has sent its topology.
+	Assumption string `json:"assumption,omitempty"`
 }
 
 func (r *Report) summarizeTopology(clusterConfig *config.Config, statuses []control.Status) {
@@ -30,6 +32,9 @@ func (r *Report) summarizeTopology(clusterConfig *config.Config, statuses []cont
 
 func (r *Report) formatTopology() string {
 	t := &r.Topology
+	if t.Assumption != "" {
+		return "\n" + t.Assumption + "\n"
+	}
 	if t.Epoch == 0 {
 		return ""
 	}
