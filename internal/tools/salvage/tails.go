@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
@@ -57,8 +55,8 @@ func (s *slotMerge) voidAbortedRecords() {
 			continue
 		}
 		i := slices.IndexFunc(s.allCopies, func(c *groupCopy) bool {
-			return c.span.ContainsSlot(s.slot) && !c.isDamaged() && !c.source.isAncestor &&
-				(c.boundary.Compare(a.id.Attempt) > 0 || s.hasAborted(c, a, holder.replica.ID, entry))
+			return !c.isDamaged() && !c.source.isAncestor && (lacksCommitsFrom(c, holder, entry) ||
+				c.span.ContainsSlot(s.slot) && (c.boundary.Compare(a.id.Attempt) > 0 || s.hasAborted(c, a, holder.replica.ID, entry)))
 		})
 		reason := s.oversoldAttempts[a.id]
 		if i >= 0 {
@@ -68,53 +66,9 @@ func (s *slotMerge) voidAbortedRecords() {
 			a.recordHolders, a.isUndecided = 0, false
 			s.voidRecord(a, "no source knows it to be committed, and "+reason)
 		} else if a.isCommit(schema.Checkout) {
-			s.addUnprovenSale(a, holder.replica.ID, entry)
+			s.addUnprovenSale(a, holder, entry)
 		}
 	}
-}
-
-// unprovenSale is a checkout in a tail that an inventory group has resolved. That group does not store how.
-type unprovenSale struct {
-	id    schema.OrderID
-	lines []schema.Line
-	// resolvedSKUs are those of lines whose groups have resolved it.
-	resolvedSKUs []string
-}
-
-func (s *slotMerge) addUnprovenSale(a *attempt, coordinator layout.GroupID, entry replication.HistoryPoint) {
-	if _, hasHold := schema.PeekHold(a.record.Request); hasHold { // It takes no stock.
-		return
-	}
-	var request schema.Request
-	_ = request.Decode(bytes.Clone(a.record.Request)) // addRecord has decoded it.
-	sale := unprovenSale{id: a.id, lines: request.Cart.Lines}
-	for _, line := range sale.lines {
-		if slices.ContainsFunc(s.allCopies, func(c *groupCopy) bool {
-			return c.span.Kind == layout.Inventory && c.span.ContainsSlot(layout.HashSlot(line.SKU)) && !c.source.isAncestor && hasResolved(c, coordinator, a.id.Attempt, entry)
-		}) {
-			sale.resolvedSKUs = append(sale.resolvedSKUs, string(line.SKU))
-		}
-	}
-	s.unprovenSales = append(s.unprovenSales, sale)
-}
-
-// findOversoldAttempts adds to oversoldAttempts the unproven sales whose units were sold again, latest first, because a log
-// loses its end. An inventory group that had committed one would not have had the stock for the other orders.
-func (m *merger) findOversoldAttempts() (isFound bool) {
-	slices.SortFunc(m.unprovenSales, func(a, b unprovenSale) int { return b.id.Attempt.Compare(a.id.Attempt) })
-	for _, sale := range m.unprovenSales {
-		i := slices.IndexFunc(sale.resolvedSKUs, func(name string) bool {
-			return m.skus[name] != nil && m.skus[name].base != nil && m.skus[name].computeQuantity() < 0
-		})
-		if i < 0 {
-			continue
-		}
-		m.oversoldAttempts[sale.id], isFound = fmt.Sprintf("its units of %q were sold again under a later leader", sale.resolvedSKUs[i]), true
-		for _, line := range sale.lines {
-			getLedger(m.skus, layout.Inventory, line.SKU).outflow -= line.Quantity
-		}
-	}
-	return isFound
 }
 
 // hasResolved reports whether the participant c has followed a leader of coordinator from after entry, and has no prepare of id.

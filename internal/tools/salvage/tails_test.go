@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
@@ -139,5 +140,42 @@ func TestHoldInTailIsKeptUnlessItsUnitsAreNeeded(t *testing.T) {
 		r := requireSalvage(t, deposed.dumpKinds(t, markTail, layout.Order), inventory, successor.dumpKinds(t, nil, layout.Payment))
 		r.requireKeys(t, RecordVoided)
 		r.requireQuantities(t, expectedStock, 50)
+	}
+}
+
+// The model counts no commits at inventory groups, so this test sets the counts of the tent's group.
+func TestInventoryGroupProvesAbortOnlyWithEnoughCommits(t *testing.T) {
+	customer, otherGroup := findCustomerOfOtherGroup()
+	ownGroup, inventory := 1-otherGroup, testLayout.FindGroup(layout.Inventory, layout.HashSlot([]byte("tent")))
+	for name, test := range map[string]struct {
+		laterQuantity        int64
+		ownCount, otherCount uint64
+		expectedKeys         []string
+	}{
+		"it has both commits":            {1, 2, 1, nil},
+		"it lacks the last commit":       {1, 1, 1, []string{"second"}},
+		"it lacks both":                  {1, 0, 1, []string{"first", "second"}},
+		"it has the oversale":            {98, 2, 1, []string{"second"}},
+		"it is older than that oversale": {98, 2, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deposed := newShop()
+			deposed.createAccount(customer, 100)
+			payments, successor, markTail := deposed.dumpKinds(t, nil, layout.Payment), deposed.fork(1), deposed.markUncommitted(len(deposed.writes))
+			deposed.sell("alice", "first", "tent", 2)
+			deposed.sell("alice", "second", "tent", 2)
+			successor.isServed = true
+			successor.sell(customer, "later", "tent", test.laterQuantity)
+			requireSalvage(t, payments,
+				deposed.writeDump(t, map[layout.GroupID]int{ownGroup: len(deposed.writes)}, func(g *groupState, replica *dump.Group) {
+					markTail(g, replica)
+					replica.CommitCounts[inventory] = 2
+				}),
+				successor.writeDump(t, map[layout.GroupID]int{otherGroup: len(successor.writes)}, func(_ *groupState, replica *dump.Group) { replica.CommitCounts[inventory] = 1 }),
+				successor.writeDump(t, map[layout.GroupID]int{inventory: len(successor.writes)}, func(_ *groupState, replica *dump.Group) {
+					replica.Streams = []participant.StreamSummary{{Coordinator: ownGroup, CommitCount: test.ownCount}, {Coordinator: otherGroup, CommitCount: test.otherCount}}
+				}),
+			).requireKeys(t, RecordVoided, test.expectedKeys...)
+		})
 	}
 }
