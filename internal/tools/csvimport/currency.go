@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -44,12 +45,24 @@ func listHeadingCurrencies(heading string) []string {
 	})
 }
 
-// getCurrencySign returns the sign in text, or that of its ISO code, or else "".
+// abbreviationSigns has the abbreviations of the currencies that also have a sign.
+var abbreviationSigns = map[string]string{"euro": "€", "円": "¥", "元": "¥", "원": "₩", "руб": "₽", "грн": "₴", "tl": "₺", "rs": "₹"}
+
+// noSign is the result of getCurrencySign for a currency that is written with letters.
+const noSign = "letters"
+
+// getCurrencySign returns the sign of a symbol, an ISO code or an abbreviation, without a country, or "" for other text.
 func getCurrencySign(text string) string {
-	if unit, err := currency.ParseISO(text); err == nil {
-		return fmt.Sprint(currency.NarrowSymbol(unit))
+	abbreviation := strings.ToLower(strings.TrimSuffix(text, "."))
+	unit, err := currency.ParseISO(text)
+	if err == nil {
+		text = fmt.Sprint(currency.NarrowSymbol(unit))
 	}
-	return norm.NFKC.String(strings.TrimFunc(text, func(character rune) bool { return !unicode.Is(unicode.Sc, character) }))
+	sign := norm.NFKC.String(strings.TrimFunc(text, func(character rune) bool { return !unicode.Is(unicode.Sc, character) }))
+	if sign == "" && (err == nil || slices.Contains(currencyAbbreviations, abbreviation)) {
+		return cmp.Or(abbreviationSigns[abbreviation], abbreviationSigns[strings.ToLower(text)], noSign)
+	}
+	return sign
 }
 
 // areOtherCurrencies reports whether two symbols cannot be spellings of one currency, as EUR and € are.
@@ -58,6 +71,11 @@ func areOtherCurrencies(first, second string) bool {
 	secondUnit, secondErr := currency.ParseISO(second)
 	if firstErr == nil && secondErr == nil {
 		return firstUnit != secondUnit
+	}
+	if a, b := symbolPattern.FindStringSubmatch(first), symbolPattern.FindStringSubmatch(second); a != nil && b != nil {
+		if firstCountry, secondCountry := a[1]+a[2], b[1]+b[2]; !strings.HasPrefix(firstCountry, secondCountry) && !strings.HasPrefix(secondCountry, firstCountry) {
+			return true
+		}
 	}
 	firstSign, secondSign := getCurrencySign(first), getCurrencySign(second)
 	return firstSign != "" && secondSign != "" && firstSign != secondSign

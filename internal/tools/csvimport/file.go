@@ -269,7 +269,7 @@ func (f *File) addRow(t *table, numbers *numberParser) error {
 		checkSale(&r, &t.errors)
 	}
 	f.rows = append(f.rows, r)
-	return cmp.Or(t.checkRivals(f.nameColumn, numbers.NumberFormat), t.checkDiscount(&r), t.checkCurrencyCells(numbers))
+	return cmp.Or(t.checkRivals(f.nameColumn, numbers.NumberFormat), t.checkDiscount(&r, numbers.NumberFormat), t.checkCurrencyCells(numbers))
 }
 
 func (f *File) checkTotalsRow(errs *errorList) {

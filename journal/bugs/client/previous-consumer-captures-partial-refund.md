@@ -13,5 +13,6 @@
 
 The Go client sends no version, and both send the same request when they have no partition and no wait. A mode for old programs would thus break the current release's.
 
+- **Not built:** a reviewer (a model) noted that a cluster which is upgraded directly from 47213b0 could refuse partial refunds until its operator confirms the consumers' upgrade. That needs a new setting, and does not help a cluster that has run 67b5aa4f.
 - **What changed:** today's examples and guide stop at an unknown type, so the next new type cannot move money. The changelog lists the break: upgrade consumers before the first partial refund.
 - **Tests:** `TestUnknownTypeStopsConsumer`; the expected failure `TestConsumerOfThirdReleaseCapturesPartialRefundAsExpected`.

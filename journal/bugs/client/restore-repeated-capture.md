@@ -6,5 +6,6 @@
 - **Fix:** the guide and both examples capture an authorization once, by a record outside the database, and limit refunds by that capture, whichever order they name. The repeated order is reported for review, because its total can differ.
   The Go example's ledger also syncs its directory now (part of N175).
 - **Rejected:** an `event_id` that derives from the authorization, or the authorization as the processor's key. Either changes the key of captures that released consumers have made, so the next reading of the feed from its start would capture them all again.
+- **Limit:** the Go example's ledger lacks the captures of its earlier version, so the changelog asks for a backup at its upgrade.
 - **Tests:** `TestOrderThatRepeatsLostOneMovesNoMoreMoney`, and "an authorization is captured once" in `clients/typescript/test/dev.test.ts`.
 - **Cost:** a consumer makes one more lookup per event. The Go example writes one synced file per card order.
