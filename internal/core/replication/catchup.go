@@ -79,6 +79,8 @@ func (s *replicaSet) continueCatchUps(now time.Time) {
 				if stream := &g.peers[g.FindMember(node)].stream; stream.usesCatchUpWindow() {
 					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex) + stream.fragments.countInflightBytes()
 					liveBytes, isCatchingUp = liveBytes+g.tickCommittedBytes, true
+				} else if stream.term != 0 && !stream.isCatchingUp && s.HasSlowLink(member) {
+					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex) // The last append of its catch-up still occupies the link.
 				}
 			}
 		}
