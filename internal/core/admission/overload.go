@@ -15,6 +15,11 @@ const (
 	demandTimeConstant = 2 * ClientTimeout
 	// minSurgePercent of the usual demand takes a threefold overload as long as overloadIntervalCount intervals.
 	minSurgePercent = 125
+	// On starved nodes the window alone holds more than a client's timeout of work, and a queue would form too late. So
+	// steepIntervalCount intervals suffice if the arrivals are minSteepPercent of the completions, and started work counts too.
+	steepIntervalCount, minSteepPercent = 2, 125
+	// Beyond maxSteepDemand per demandTimeConstant, minWindow is under half of that timeout.
+	maxSteepDemand = 4 * minWindow
 	// maxDrainDuration is a gateway's timeout, after which the rest of a stall's backlog gets 503.
 	maxDrainDuration = 5 * time.Second
 )
@@ -33,7 +38,12 @@ type overloadDetector struct {
 	demand      recentWork
 	usualDemand Work
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
-	growingCount    int
+	// steepCount counts those in which the queued and the started work grew steeply.
+	growingCount, steepCount int
+	// startedWork is set before observe, or else 0.
+	startedWork Work
+	// timelyAt is when the latency was last short. Behind a slow link, any rise of the demand would look steep.
+	timelyAt        time.Time
 	overloadedUntil time.Time
 	// Until retriesEndAt, a queue can grow from the attempts that timed out in a stall or at the previous leader.
 	retriesEndAt time.Time
@@ -84,6 +94,17 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	} else {
 		d.growingCount = 0
 	}
+	admittedWork := queuedWork + d.startedWork
+	expectedLatency := time.Duration(float64(elapsed) * float64(admittedWork) / float64(d.completedWork))
+	if expectedLatency <= 2*queueTime {
+		d.timelyAt = now
+	}
+	isLong := d.startedWork > 0 && admittedWork > minOverloadedWindow && expectedLatency > queueTime
+	if isLong && d.demand.get() < maxSteepDemand && !now.Before(d.retriesEndAt) && 100*d.arrivedWork >= minSteepPercent*d.completedWork && (d.steepCount > 0 || d.intervalStart.Sub(d.timelyAt) < ClientTimeout) {
+		d.steepCount++
+	} else {
+		d.steepCount = 0
+	}
 	if elapsed >= ClientTimeout {
 		d.retriesEndAt = now.Add(2 * ClientTimeout)
 		if d.stallEndAt.IsZero() && elapsed < MaxStallDuration {
@@ -92,14 +113,16 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	}
 	d.drainedWork += d.completedWork
 	d.demand.advance(now, demandTimeConstant)
-	if d.demand.add(d.arrivedWork); queuedWork <= minWindow {
+	if d.demand.add(d.arrivedWork); queuedWork <= minWindow && d.steepCount == 0 {
 		d.usualDemand = d.demand.get()
 		if !now.Before(d.retriesEndAt) { // A paused leader's backlog reaches its queue only now.
 			d.stallEndAt = time.Time{}
 		}
 	}
 	isSurge := 100*d.demand.get() > minSurgePercent*d.usualDemand
-	if d.growingCount >= overloadIntervalCount && isSurge && !now.Before(d.retriesEndAt) && expectedWait > overloadFactor*queueTime {
+	isGrowing := d.growingCount >= overloadIntervalCount && expectedWait > overloadFactor*queueTime
+	isSteep := d.steepCount >= steepIntervalCount && expectedLatency > overloadFactor*queueTime
+	if (isGrowing || isSteep) && isSurge && !now.Before(d.retriesEndAt) {
 		d.markOverloaded(now)
 	}
 	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0

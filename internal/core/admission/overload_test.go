@@ -51,3 +51,23 @@ func TestThreefoldDemandIsOverloadWithin250Milliseconds(t *testing.T) {
 	}
 	t.Errorf("a queue of %d is no overload", m.queuedWork)
 }
+
+// A starved leader's window holds all arrivals until their clients have left.
+func TestSteepGrowthOfStartedWorkIsOverloadWithoutQueue(t *testing.T) {
+	const usualWork = 8 << 10
+	d, now := overloadDetector{startedWork: 2 * usualWork}, time.Unix(1000, 0)
+	runInterval := func(arrivedWork Work) {
+		now, d.arrivedWork = now.Add(modelInterval), arrivedWork
+		d.startedWork += arrivedWork - usualWork
+		d.observe(now, serviceTime, usualWork, 0)
+	}
+	for range 100 {
+		runInterval(usualWork)
+	}
+	for range 4 {
+		runInterval(3 * usualWork)
+	}
+	if !d.isOverloaded(now) {
+		t.Errorf("a started work of %d is no overload", d.startedWork)
+	}
+}

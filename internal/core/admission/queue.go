@@ -124,8 +124,11 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 func (l *lane[T]) advance(now time.Time, kind laneKind) {
 	times := laneTraits[kind]
 	completedWork := l.window.advance(now, times.serviceTime)
+	if kind == writeLane { // Only its window and its queue count in the same units.
+		l.detector.startedWork = l.window.getStartedWork()
+	}
 	l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
-	l.window.isOverloaded, l.window.hasReads = l.detector.isOverloaded(now), kind == readLane
+	l.window.isOverloaded, l.window.hasReads = l.detector.isOverloaded(now) || l.detector.steepCount > 0, kind == readLane
 	l.completed.advance(now, times.queueTime*3/2)
 	l.completed.add(completedWork)
 	for kind != bulkLane && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > maxTimelyWait {

@@ -52,3 +52,13 @@ func TestLinkThatBecomesSlowShedsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestRisingDemandOnSlowLeaderShedsNothing(t *testing.T) {
+	m := newQueueModel()
+	m.latency = 400 * time.Millisecond
+	for _, rate := range []int{1, 1, 2, 2} {
+		if m.run(time.Second, rate, 100); m.countsByCode[schema.Overloaded] > 0 {
+			t.Fatalf("at %d checkouts per millisecond, the results are %v", rate, m.countsByCode)
+		}
+	}
+}

@@ -86,7 +86,7 @@ func TestBurstOfLargeExpiriesDoesNotDelayCheckouts(t *testing.T) {
 	c.Run(3 * time.Second)
 	c.Heal()
 	c.Run(200 * time.Millisecond)
-	const maxInDoubtCount = 200                                                  // The window has about 140 such holds.
+	const maxInDoubtCount = 200 // The window has about 140 such holds.
 	runCheckoutsUntil(t, c, 10*time.Second, func() (isDone bool) {
 		isDone = true
 		for _, group := range c.Layout.ListGroups(layout.Order) {

@@ -16,6 +16,9 @@ import (
 // One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
 const maxPolledSocketCount, maxPolledFrameCount = 256, 2048
 
+// maxStartedCount is the API's bound on the requests that one poll decodes. One buffer has about as many of requestBytes.
+const maxStartedCount = 1024
+
 const frameBytes = 128
 
 // server models one loop of the HTTP layer.
@@ -69,7 +72,11 @@ func (s *server) readRequests() {
 	}
 	now, hasShed := p.convertTime(s.loop.thread.now), false
 	isReadShed := s.backlog.ShedRead(now, p.convertTime(s.input[0].arrivedAt), count*frameBytes, &s.lateSince)
-	for _, f := range s.input[:count] {
+	for index, f := range s.input[:count] {
+		if len(submissions) == maxStartedCount {
+			count = index
+			break
+		}
 		a := f.attempt
 		if !a.isMultiplexed {
 			p.charge(p.costs.SocketRead)

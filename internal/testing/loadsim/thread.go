@@ -13,6 +13,7 @@ import (
 const (
 	loadWindow                         = 25 * time.Millisecond
 	maxSharedPercent, minSharedPercent = 75, 50
+	saturatedPercent, maxTargetPercent = 90, 25
 	dedicatedPollInterval              = time.Millisecond
 	maxPassCount                       = 4
 
@@ -53,6 +54,8 @@ type thread struct {
 	preemptedTime time.Duration
 	// roundCheckedAt is when the thread last tested for the end of its loops' rounds.
 	roundCheckedAt time.Duration
+	// utilizationPercent is that of the last loadWindow.
+	utilizationPercent int
 }
 
 func (p *process) startScheduler() {
@@ -279,21 +282,43 @@ func (t *thread) balanceLoad() {
 		for isBusy && percent > minSharedPercent/2 && len(t.loops) > 1 && len(p.threads) < p.cluster.CoreCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
 			percent -= getPercent(busiest)
-			dedicated := &thread{process: p, now: t.now, windowStart: t.now, runAt: never}
+			dedicated := &thread{process: p, now: t.now, windowStart: t.now, runAt: never, utilizationPercent: getPercent(busiest)}
 			p.threads = append(p.threads, dedicated)
 			busiest.moveTo(dedicated)
+		}
+		if percent > saturatedPercent {
+			percent -= t.moveLoopToIdlestThread(percent, getPercent)
 		}
 		p.sharedUtilizationPercent = percent
 	} else if len(t.loops) > 0 && p.sharedUtilizationPercent+percent < minSharedPercent {
 		p.sharedUtilizationPercent += percent
 		p.threads = slices.DeleteFunc(p.threads, func(other *thread) bool { return other == t })
 		p.shared.now = max(p.shared.now, t.now) // The loop's clock must not go back.
-		t.loops[0].moveTo(p.shared)
+		for len(t.loops) > 0 {
+			t.loops[0].moveTo(p.shared)
+		}
 	}
+	t.utilizationPercent = percent
 	t.windowStart = t.now
 	for _, l := range t.loops {
 		l.windowBusyTime = 0
 	}
+}
+
+// moveLoopToIdlestThread relieves the shared thread if there is no free core. It returns the load that it has moved.
+func (t *thread) moveLoopToIdlestThread(percent int, getPercent func(*loop) int) int {
+	if len(t.loops) == 1 || len(t.process.threads) == 1 {
+		return 0
+	}
+	target := slices.MinFunc(t.process.threads[1:], func(a, b *thread) int { return cmp.Compare(a.utilizationPercent, b.utilizationPercent) })
+	busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
+	movedPercent := getPercent(busiest)
+	if target.utilizationPercent > maxTargetPercent || target.utilizationPercent+movedPercent >= percent {
+		return 0
+	}
+	target.now, target.utilizationPercent = max(target.now, t.now), target.utilizationPercent+movedPercent // The loop's clock must not go back.
+	busiest.moveTo(target)
+	return movedPercent
 }
 
 func (l *loop) moveTo(target *thread) {
