@@ -87,21 +87,54 @@ func (e *exchange) finishBackground() {
 // Megabytes of calls go in consecutive parts. At once, they would stall every Loop that copies them, and fill the peer
 // connections ahead of the heartbeats.
 func (e *exchange) executeCalls() {
-	calls, timeout, start := e.Calls, e.Timeout, time.Now()
-	for rest := calls; len(rest) > 0; rest = rest[len(e.Calls):] {
-		e.Calls, e.Timeout = cutPart(rest), timeout-time.Since(start)
+	if len(cutPart(e.Calls)) < len(e.Calls) {
+		e.executeParts()
+	} else if len(e.Calls) > 0 {
 		e.submitAndWait()
-		e.observeShedCalls()
+		e.observeShedCalls(e.Calls)
 	}
-	e.Calls, e.Timeout = calls, timeout
 	e.recordStoppedGroups()
 	e.acquireCPU()
 }
 
+// executeParts lets a part wait for the previous one only so long that all start within half of the timeout. One call that
+// waits for a row would otherwise use up the time of the later parts.
+func (e *exchange) executeParts() {
+	var parts [][]gateway.Call
+	for rest := e.Calls; len(rest) > 0; rest = rest[len(parts[len(parts)-1]):] {
+		parts = append(parts, cutPart(rest))
+	}
+	e.releaseCPU()
+	start, completed, completedCount := time.Now(), make(chan int, len(parts)), 0
+	awaitPart := func(timeout <-chan time.Time) (index int) {
+		select {
+		case index = <-completed:
+			completedCount++
+			e.observeShedCalls(parts[index])
+			return index
+		case <-timeout:
+			return -1
+		}
+	}
+	for index, calls := range parts {
+		e.server.backend.Submit(e.worker.index, &gateway.Submission{
+			Calls: calls, Timeout: e.Timeout - time.Since(start), Parent: &e.Submission, IsUrgent: e.IsUrgent, FollowsBacklog: e.FollowsBacklog,
+			OnStart: e.OnStart, OnDone: func() { completed <- index },
+		})
+		timeout := time.After((e.Timeout/2 - time.Since(start)) / time.Duration(max(len(parts)-1-index, 1)))
+		for awaited := awaitPart(timeout); awaited != index && awaited >= 0; {
+			awaited = awaitPart(timeout)
+		}
+	}
+	for completedCount < len(parts) {
+		awaitPart(nil)
+	}
+}
+
 // observeShedCalls keeps the node from decoding megabytes continually, of which the leaders accept only a few calls.
-func (e *exchange) observeShedCalls() {
+func (e *exchange) observeShedCalls(calls []gateway.Call) {
 	isShed := func(call gateway.Call) bool { return call.Response.Code == schema.Overloaded }
-	if e.contentLength > largeRequestBytes && slices.ContainsFunc(e.Calls, isShed) {
+	if e.contentLength > largeRequestBytes && slices.ContainsFunc(calls, isShed) {
 		e.server.bulkShedUntil.Store(int64(time.Since(e.server.startedAt) + retryAfter))
 	}
 }

@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
@@ -180,4 +182,29 @@ func TestLargeBatchIsSubmittedInBulkParts(t *testing.T) {
 	}
 	response := f.send("POST /v1/checkouts/batch", `{"checkouts":[`+strings.Join(items, ",")+"]}").expectResponse(200)
 	expectEqual(t, "results are complete and in order", true, slices.Equal(expectedIDs, regexp.MustCompile(`"customer_id":"\d+"`).FindAllString(response.body, -1)))
+}
+
+func TestWaitingPartOfLargeBatchLeavesTimeToLaterParts(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	var partCount atomic.Int32
+	secondPart := make(chan struct{})
+	f.backend.onSubmit.Store(new(func(submission *gateway.Submission) {
+		switch partCount.Add(1) {
+		case 1:
+			select {
+			case <-secondPart:
+			case <-time.After(submission.Timeout):
+				t.Error("the second part has not started within the timeout of the first")
+			}
+		case 2:
+			close(secondPart)
+		}
+	}))
+	lines := strings.Repeat(`,{"sku":"`+strings.Repeat("s", 128)+`","quantity":1,"unit_price":1}`, 30)[1:]
+	var items []string
+	for i := range 1000 {
+		items = append(items, fmt.Sprintf(`{"customer_id":"%d","idempotency_key":"k","lines":[%s]}`, i, lines))
+	}
+	response := f.send("POST /v1/checkouts/batch", `{"checkouts":[`+strings.Join(items, ",")+"]}").expectResponse(200)
+	expectEqual(t, "committed items", len(items), strings.Count(response.body, `"status_code":201`))
 }

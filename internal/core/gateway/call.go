@@ -41,6 +41,8 @@ type Submission struct {
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool
+	// Parent, if set, is the request of which this is a part. Its IsCancelled applies too.
+	Parent *Submission
 	// origin is the sender of a call that this node relays, or nil.
 	origin *rpc.Caller
 	// nextSharer links the reads that share one call.

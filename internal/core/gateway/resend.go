@@ -158,7 +158,7 @@ func (g *Gateway) resendCall(id uint64, p *pendingCall) {
 func (g *Gateway) observeWait(p *pendingCall) {
 	if f := g.getFlow(p); f.sweptAt != g.now {
 		f.sweptAt = g.now
-		if p.priority == admission.Batch {
+		if p.priority >= admission.Batch && g.isOrderGroup(p.group) {
 			g.probeGroup(p)
 		}
 		if g.now-p.startedAt >= admission.MaxStallDuration {

@@ -52,7 +52,7 @@ func (g *Gateway) shareRead(submission *Submission) bool {
 // isCancelledByAll reports whether nobody waits for the call that s has started.
 func (s *Submission) isCancelledByAll() bool {
 	for ; s != nil; s = s.nextSharer {
-		if !s.IsCancelled.Load() {
+		if !s.IsCancelled.Load() && (s.Parent == nil || !s.Parent.IsCancelled.Load()) {
 			return false
 		}
 	}
