@@ -692,6 +692,7 @@ components:
         epoch: {type: integer, description: "0 until the node has a committed topology"}
         uncorroborated: {type: boolean, description: "Present if no quorum has confirmed this node's groups since its start, as on every spare and gateway"}
         changed_at: {type: string, format: date-time, description: "When the epoch started, from cluster version 2 on"}
+        revoked_tokens: {type: array, items: {type: string}, description: "Hashes of the tokens that no node accepts, from cluster version 2 on"}
         cluster_version: {type: integer}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         groups:
@@ -1125,6 +1126,7 @@ components:
         zone: {type: string}
         version: {type: string}
         generation: {type: integer, description: That of the node's peer certificate}
+        token_hashes: {type: array, items: {type: string}, description: Identifies the tokens that the node accepts}
         storage_error: {type: string}
         disk_id: {type: string, description: "Identifies a data directory that had an empty replica at the node's start, unless the node has served from another one since its reboot"}
         disk:

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -36,5 +38,27 @@ func TestCommandsAvoidNodeWithPreviousAdminToken(t *testing.T) {
 	}
 	for _, arguments := range [][]string{{"backup", "--out", t.TempDir()}, {"audit"}, {"stop-writes"}, {"resume-writes"}} {
 		c.RequireCommand(arguments...)
+	}
+}
+
+func TestGatewayThatMissedRotationRefusesRevokedToken(t *testing.T) {
+	t.Parallel()
+	c := &checkedCluster{Cluster: clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1}), t: t}
+	c.RequireNoError(c.Stop("gateway-1"))
+	gateway := createMachine(c, c.GetConfigDirectory(), "gateway-1")
+	c.RequireCommand("rotate-token", "storefront")
+	c.RequireCommand("rotate-token", "storefront", "--finish")
+	waitForStatusFailure(t, c.Cluster, "node order-1: outdated_token: the node accepts a revoked token")
+	c.RequireNoError(c.Reload())
+
+	gateway.startNode().WaitForOutput("node started")
+	clustertest.WaitUntil(t, "the gateway refuses the token", func() error {
+		if response, body := sendAPIRequest(t, http.MethodGet, c.getURL(gateway.name)+"/v1/routing", c.Tokens.Storefront[0], "", ""); response.StatusCode != http.StatusUnauthorized {
+			return fmt.Errorf("it answered %.100s", body)
+		}
+		return nil
+	})
+	if output, err := c.RunCommand("status"); err == nil || !strings.Contains(output, "node gateway-1: outdated_token: the node refuses the revoked storefront token") {
+		t.Errorf("status has the error %v, expected the gateway's problem:\n%s", err, output)
 	}
 }

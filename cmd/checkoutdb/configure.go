@@ -67,7 +67,7 @@ func (c *rotateTokenCommand) Run() error {
 		if err := clusterConfig.FinishTokenRotation(c.Role); err != nil {
 			return err
 		}
-		fmt.Printf("Removed the old %s token. Each node accepts it until this step:\n  %s\n", c.Role, distributionStep)
+		fmt.Printf("Removed the old %s token. Nodes accept it until this step:\n  %s\n", c.Role, distributionStep)
 		return nil
 	}
 	if _, err := clusterConfig.LoadTokens(); err != nil {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
 // role is the access that a token gives, or that an endpoint needs.
@@ -32,9 +35,18 @@ func convertTokens(tokens []string) [][]byte {
 	return converted
 }
 
-func (s *settings) acceptTokens(tokens config.Tokens) {
-	s.adminTokens, s.storefrontTokens, s.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
-	s.eventsTokens, s.topologyTokens = convertTokens(tokens.Events), convertTokens(config.DeriveTopologyTokens(tokens.Admin))
+// selectValidTokens makes loaded accept the tokens of its files that the cluster has not revoked.
+func (s *Server) selectValidTokens(loaded *settings) {
+	tokens, outdatedRoles := loaded.tokens.OmitRevoked(slices.Concat(s.revokedTokens, loaded.tokens.RevokedHashes, loaded.config.GetTopology().RevokedTokens))
+	loaded.validTokens = tokens
+	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
+	loaded.eventsTokens, loaded.topologyTokens = convertTokens(tokens.Events), convertTokens(config.DeriveTopologyTokens(tokens.Admin))
+	if len(outdatedRoles) == 0 {
+		s.problems.Clear(control.OutdatedTokenProblem, "")
+		return
+	}
+	detail := "the node refuses the revoked " + strings.Join(outdatedRoles, ", ") + " token of its configuration directory; distribute the configuration"
+	s.problems.Set(control.Problem{Kind: control.OutdatedTokenProblem, Detail: detail})
 }
 
 // authenticate returns the role of an Authorization header.

@@ -101,7 +101,7 @@ func (w *pageWriter) followSuccessors() (isOK bool) {
 
 // finishFeedPage issues no position at the end of a retired group, which would have no evidence of its history.
 func (w *pageWriter) finishFeedPage() (isOK bool) {
-	if !w.followSuccessors() {
+	if !w.followSuccessors() || !w.reauthorize() {
 		return false
 	}
 	if hash := w.cursor.ComputeCutoverHash(w.server.getLayout()); hash != 0 && w.server.settings.Load().config.GetTopology().ClusterVersion >= version.Second {

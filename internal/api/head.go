@@ -70,8 +70,7 @@ func (e *exchange) acceptWriteFields(head *protocol.Head) bool {
 func (e *exchange) authorize(header protocol.FieldValue) bool {
 	actual := e.server.settings.Load().authenticate(header.Value)
 	if actual == anonymous || header.Count != 1 {
-		e.addField("WWW-Authenticate", "Bearer")
-		e.fail(render.Unauthorized, "")
+		e.failUnauthorized()
 		return false
 	}
 	if c := e.connection; !c.isAuthenticated {
@@ -83,7 +82,24 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 		e.fail(render.Forbidden, "")
 		return false
 	}
+	if e.route.role == eventsReader {
+		e.authorization = bytes.Clone(header.Value)
+	}
 	return true
+}
+
+// reauthorize checks the token of a feed request again, because it may have been revoked during the wait.
+func (e *exchange) reauthorize() bool {
+	isValid := e.server.settings.Load().authenticate(e.authorization).includes(e.route.role)
+	if !isValid {
+		e.failUnauthorized()
+	}
+	return isValid
+}
+
+func (e *exchange) failUnauthorized() {
+	e.addField("WWW-Authenticate", "Bearer")
+	e.fail(render.Unauthorized, "")
 }
 
 // largeRequestBytes is the size from which a request computes for milliseconds, and a batch has the priority admission.Bulk.

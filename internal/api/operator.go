@@ -81,7 +81,11 @@ func (e *exchange) handleRouting() {
 	e.setJSON(document)
 }
 
-func (e *exchange) handleStatus() { e.setJSON(e.server.backend.GetStatus()) }
+func (e *exchange) handleStatus() {
+	status := e.server.backend.GetStatus()
+	status.TokenHashes = e.server.settings.Load().validTokens.ListHashes()
+	e.setJSON(status)
+}
 
 // handleHealth with the parameter leader_of lets a proxy find a group's leader with its health checks.
 func (e *exchange) handleHealth() {

@@ -67,6 +67,8 @@ type requestInput struct {
 	heldBytes     int
 	// itemErrors has one element for each item of a batch. Those that are nil correspond to Calls.
 	itemErrors []error
+	// authorization is the header of a feed request.
+	authorization []byte
 	// keyArray is the first array of keyHeader.
 	keyArray [64]byte
 }

@@ -78,6 +78,8 @@ type Options struct {
 	Loops []*eventloop.Loop
 	// NodeCertificateExpiry is exported as a metric.
 	NodeCertificateExpiry time.Time
+	// RevokedTokens are those of a topology that Config does not have yet.
+	RevokedTokens []string
 	// ListGenerations is as in statuspage.Options.
 	ListGenerations func() []uint32
 	// CoreCount is the number of cores that the node may use.
@@ -106,6 +108,7 @@ type Server struct {
 	boundAddress          string
 	nodeCertificateExpiry time.Time
 	listGenerations       func() []uint32
+	revokedTokens         []string
 	recorder              *trace.Recorder
 	captureTrace          func(context.Context) (*trace.Trace, error)
 
@@ -133,8 +136,9 @@ type Server struct {
 
 // settings is what Reload replaces.
 type settings struct {
-	config                                                     *config.Config
-	tokens                                                     config.Tokens
+	config *config.Config
+	// tokens are those of the files, and validTokens omits the revoked ones.
+	tokens, validTokens                                        config.Tokens
 	adminTokens, storefrontTokens, metricsTokens, eventsTokens [][]byte
 	topologyTokens                                             [][]byte
 	// serverTLS is nil for plain HTTP.
@@ -161,7 +165,7 @@ func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node,
 		boundAddress:          options.ListenAddress,
-		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations,
+		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations, revokedTokens: options.RevokedTokens,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
 		recorder: options.Recorder, captureTrace: options.CaptureTrace,
@@ -232,9 +236,9 @@ func (s *Server) SetConfig(config *config.Config) {
 }
 
 func (s *Server) storeSettings(loaded *settings) {
-	loaded.acceptTokens(loaded.tokens)
+	s.selectValidTokens(loaded)
 	loaded.collector = statuspage.NewCollector(statuspage.Options{
-		Config: loaded.config, Node: s.node, AdminTokens: loaded.tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
+		Config: loaded.config, Node: s.node, AdminTokens: loaded.validTokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
 		ListGenerations: s.listGenerations,
 	})
 	s.settings.Store(loaded)

@@ -70,6 +70,7 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 		{authorityFile, publicFileMode},
 		{apiAuthorityFile, publicFileMode},
 		{RetiredKeysFile, publicFileMode},
+		{revokedTokensFile, publicFileMode},
 		{filepath.Join(nodeDirectory, nodeCertificateFile), publicFileMode},
 		{filepath.Join(nodeDirectory, nodeKeyFile), secretFileMode},
 	}

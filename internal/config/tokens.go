@@ -40,6 +40,8 @@ type Tokens struct {
 	Admin, Storefront []string
 	// Metrics and Events are empty if the directory has no such token.
 	Metrics, Events []string
+	// RevokedHashes is the result of LoadRevokedTokens.
+	RevokedHashes []string
 }
 
 func (c *Config) getTokenPath(role TokenRole) string {
@@ -51,13 +53,13 @@ func generateToken() string { return rand.Text() }
 // DeriveTopologyTokens returns, for each of adminTokens, a token that can only read the topology and does not reveal its source.
 func DeriveTopologyTokens(adminTokens []string) (derived []string) {
 	for _, token := range adminTokens {
-		derived = append(derived, hashToken("topology", token))
+		derived = append(derived, deriveFromToken("topology", token))
 	}
 	return derived
 }
 
-// hashToken is HMAC-SHA256 in hexadecimal, so the result for one purpose gives none for another.
-func hashToken(purpose, token string) string {
+// deriveFromToken is HMAC-SHA256 in hexadecimal, so the result for one purpose gives none for another.
+func deriveFromToken(purpose, token string) string {
 	hash := hmac.New(sha256.New, []byte(token))
 	hash.Write([]byte(purpose))
 	return hex.EncodeToString(hash.Sum(nil))
@@ -97,7 +99,12 @@ func (c *Config) ReloadTokens(accepted Tokens) (Tokens, error) {
 	}
 	metrics, metricsErr := c.reloadOptionalTokens(MetricsToken, accepted.Metrics, admin, storefront)
 	events, eventsErr := c.reloadOptionalTokens(EventsToken, accepted.Events, admin, storefront, metrics)
-	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics, Events: events}, cmp.Or(adminErr, storefrontErr, conflictErr, metricsErr, eventsErr)
+	revoked, revokedErr := c.LoadRevokedTokens()
+	if revokedErr != nil {
+		revoked = accepted.RevokedHashes
+	}
+	tokens := Tokens{Admin: admin, Storefront: storefront, Metrics: metrics, Events: events, RevokedHashes: revoked}
+	return tokens, cmp.Or(adminErr, storefrontErr, conflictErr, metricsErr, eventsErr, revokedErr)
 }
 
 func (c *Config) reloadOptionalTokens(role TokenRole, accepted []string, otherRoles ...[]string) ([]string, error) {
@@ -162,8 +169,11 @@ func (c *Config) StartTokenRotation(role TokenRole) error {
 	return writeToken(path, generateToken())
 }
 
-// FinishTokenRotation deletes the old token of role.
+// FinishTokenRotation revokes and deletes the old token of role.
 func (c *Config) FinishTokenRotation(role TokenRole) error {
+	if err := c.recordRevocation(role); err != nil {
+		return err
+	}
 	err := removeFile(c.getTokenPath(role) + previousTokenSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("no rotation of the %s token is in progress", role)

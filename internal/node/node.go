@@ -152,8 +152,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		n.goroutines.Wait()
 		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
+	n.publishRevokedTokens()
 	server, err := api.Listen(api.Options{
-		Loops: n.router.clientLoops, ListenAddress: n.Listen.API,
+		Loops: n.router.clientLoops, ListenAddress: n.Listen.API, RevokedTokens: n.waitForRevokedTokens(),
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates, Recorder: &n.recorder, CaptureTrace: n.captureTrace,
 	})

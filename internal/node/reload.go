@@ -109,8 +109,9 @@ func (n *node) newAPIReload(server *api.Server) func() error {
 	}
 }
 
-// reloadPeers adopts new machines, generations and peer addresses.
+// reloadPeers adopts new machines, generations and peer addresses, and spreads revocations.
 func (n *node) reloadPeers() error {
+	n.publishRevokedTokens()
 	loaded, err := n.loadClusterFile()
 	if err == nil {
 		err = n.updateView(loaded, nil, n.updatePeers)

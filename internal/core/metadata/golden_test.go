@@ -15,7 +15,7 @@ func TestFormatsAreFrozen(t *testing.T) {
 		for i := range topology.Groups {
 			topology.Groups[i].Kind, topology.Groups[i].State = layout.Payment, layout.RetiredGroup
 		}
-		topology.ChangedAt = time.Time{}
+		topology.ChangedAt, topology.RevokedTokens = time.Time{}, nil
 		return encodeCopy(topology, true)
 	})
 	golden.AddSamples(values, "message.TopologyCopy uncorroborated", func(topology *layout.Topology) []byte {

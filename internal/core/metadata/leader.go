@@ -187,6 +187,7 @@ func (l *leader) runController(now time.Time) {
 	if RegisterMachines(l.configured.Machines)(next, nil) != nil { // The file's later certificates are merely useful.
 		next = l.topology.Clone()
 	}
+	next.RevokeTokens(l.revokedTokens)
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
 	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now, l.tickCount - l.proposalTick}

@@ -12,6 +12,8 @@ type Status struct {
 	Groups  []GroupStatus `json:"groups"`
 	// Generation is that of the node's peer certificate. Earlier releases omit it.
 	Generation *uint32 `json:"generation,omitempty"`
+	// TokenHashes identifies the tokens that the node accepts. Earlier releases omit it.
+	TokenHashes []string `json:"token_hashes,omitempty"`
 	// StorageError is the error that currently blocks this node's writes, such as a full disk.
 	StorageError string `json:"storage_error,omitempty"`
 	// Disk is nil on a gateway node.
@@ -115,3 +117,6 @@ type Faults struct {
 	FullDisk  bool `json:"full_disk"`
 	Slowness
 }
+
+// OutdatedTokenProblem means that a node has missed a step of a token's rotation.
+const OutdatedTokenProblem ProblemKind = "outdated_token"

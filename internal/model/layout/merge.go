@@ -10,7 +10,7 @@ import (
 //
 // Within one history, that is the one with the higher epoch. After a rollback of the metadata group, each can have changes
 // that the other lacks. The result then keeps those that nodes cannot undo: the cluster version, machines, certificates,
-// bindings, removals and the states of groups. The rest is from the one that was changed last.
+// bindings, removals, revoked tokens and the states of groups. The rest is from the one that was changed last.
 // The order and grouping of merges do not matter, so all nodes converge.
 func (t *Topology) Merge(other *Topology) *Topology {
 	if t == nil || other == nil {
@@ -22,6 +22,7 @@ func (t *Topology) Merge(other *Topology) *Topology {
 	merged := t.Clone()
 	merged.Epoch, merged.ClusterVersion = max(t.Epoch, other.Epoch), max(t.ClusterVersion, other.ClusterVersion)
 	merged.Groups = mergeGroups(t.Groups, other.Groups)
+	merged.RevokeTokens(other.RevokedTokens)
 	for id, machine := range other.Machines {
 		if id < len(merged.Machines) {
 			merged.Machines[id] = mergeMachines(merged.Machines[id], machine)

@@ -24,6 +24,8 @@ type Topology struct {
 	Groups     []PlacedGroup `json:"groups"`
 	Settings   Settings      `json:"settings"`
 	Operations []Operation   `json:"operations,omitempty"`
+	// RevokedTokens has sorted hashes of API tokens, and never shrinks. It is empty before version.Second. Clones share it.
+	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 }
 
 // PlacedGroup is a Group that owns slots.
@@ -113,6 +115,13 @@ func (t *Topology) StartEpoch(previous *Topology, now time.Time) {
 	}
 	if t.ChangedAt = now.UTC().Truncate(time.Millisecond); !t.ChangedAt.After(previous.ChangedAt) {
 		t.ChangedAt = previous.ChangedAt.Add(time.Millisecond)
+	}
+}
+
+// RevokeTokens adds hashes to RevokedTokens, unless the cluster version lacks that field.
+func (t *Topology) RevokeTokens(hashes []string) {
+	if t.ClusterVersion >= version.Second && len(hashes) > 0 {
+		t.RevokedTokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.RevokedTokens, hashes))))
 	}
 }
 

@@ -27,8 +27,10 @@ type Client struct {
 	Config *config.Config
 	// adminTokens has two tokens during a rotation. A request tries the second after a refusal of the first.
 	adminTokens []string
-	httpClient  *http.Client
-	retirements *retirementStore
+	// revokedTokens is config.Tokens.RevokedHashes.
+	revokedTokens []string
+	httpClient    *http.Client
+	retirements   *retirementStore
 	// discoveryError says why the last FollowTopology got no topology.
 	discoveryError error
 }
@@ -74,7 +76,7 @@ func LoadAdminAccess(configDirectory string) (*AdminAccess, error) {
 	if retirements.keys, err = clusterConfig.LoadRetiredKeys(); err != nil {
 		return nil, err
 	}
-	access := &AdminAccess{client: &Client{Config: clusterConfig, adminTokens: tokens.Admin, retirements: retirements}}
+	access := &AdminAccess{client: &Client{Config: clusterConfig, adminTokens: tokens.Admin, revokedTokens: tokens.RevokedHashes, retirements: retirements}}
 	if access.TLS, err = clusterConfig.LoadAPIClientTLSForRetiredKeys(retirements.getKeys); err != nil {
 		return nil, err
 	}

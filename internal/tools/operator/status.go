@@ -55,7 +55,7 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		status, err := c.GetStatus(ctx, node)
 		entry := &report.Nodes[node.ID]
 		statuses[node.ID], entry.Version, entry.StorageError, entry.Error = status, status.Version, status.StorageError, ""
-		entry.Disk, entry.Problems = status.Disk, append(status.Problems, listCredentialProblems(node, status, err)...)
+		entry.Disk, entry.Problems = status.Disk, append(status.Problems, c.listCredentialProblems(node, status, err)...)
 		if err != nil {
 			entry.Error = err.Error()
 		}
@@ -120,9 +120,15 @@ func (r *Report) summarizeGroup(group *layout.Group, statuses []control.Status) 
 }
 
 // listCredentialProblems returns the problems that a node cannot report itself, given the result of GetStatus.
-func listCredentialProblems(node config.Node, status control.Status, err error) []control.Problem {
+func (c *Client) listCredentialProblems(node config.Node, status control.Status, err error) []control.Problem {
 	if certificateError := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificateError) {
 		return []control.Problem{{Kind: control.InvalidAPICertificate, Detail: "clients refuse the node's API certificate; renew it, and distribute the configuration"}}
+	}
+	if isUnauthorized(err) {
+		return []control.Problem{{Kind: control.OutdatedTokenProblem, Detail: "the node refuses this directory's admin token, so one of them has missed a rotation; distribute the configuration"}}
+	}
+	if slices.ContainsFunc(status.TokenHashes, func(hash string) bool { return slices.Contains(c.revokedTokens, hash) }) {
+		return []control.Problem{{Kind: control.OutdatedTokenProblem, Detail: "the node accepts a revoked token; distribute the configuration"}}
 	}
 	if status.Generation != nil && *status.Generation < node.Generation {
 		return []control.Problem{{Kind: replacedNodeProblem, Detail: fmt.Sprintf("the process has generation %d, but %s has %d; "+
