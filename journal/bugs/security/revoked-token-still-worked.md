@@ -1,0 +1,19 @@
+# A revoked token still worked (N137)
+
+**Found by** an independent tester of networks and guards (a model).
+
+## A node that missed the rotation
+
+- **Symptom:** a gateway that had been down committed a deposit with the revoked admin token, and `status` passed.
+- **Cause:** tokens came only from each node's files.
+- **Fix:** `rotate-token --finish` appends the token's hash to `revoked-tokens.txt`. The metadata leader adds its file's hashes to the topology, from cluster version 2 on, and a merge keeps them. Every node refuses those tokens, and reports `outdated_token`.
+  `status` also reports a node that refuses the admin token or accepts a listed one, which needs no cluster version. A gateway stores no topology, so it waits up to 1 s for one before it listens.
+- **Rejected on paper.** If the command submitted the hash, it would need a running, finalized cluster, and would revoke before the distribution that the documents promise.
+  If any node spread its file's hashes, one export could revoke a token everywhere, as in N133. For the same reason the command records nothing in an export.
+- **What remains:** a node accepts the token until it has a peer's topology. That is one exchange after the start of a member or a spare, or the end of a cut. Waiting for that at each start would delay every restart, because peers answer only a stamp that differs.
+- **Tests:** `TestGatewayThatMissedRotationRefusesRevokedToken`, `TestTopologyRevokesTokenOfOutdatedDirectory`, `TestLeaderRevokesTokensFromSecondVersionOn`, `TestRotationRevokesTokenOnlyOutsideExportAndIfUnused`.
+- **Cost:** 67 bytes of topology per rotation. A revoked token cannot be put back. In a cluster that is down, a gateway listens 1 s later.
+
+## A waiting feed request
+
+The token was checked only with the head. The feed now checks it again before it sends any page, and answers 401. **Test:** `TestWaitingFeedRequestGetsNoEventAfterRevocation`.
