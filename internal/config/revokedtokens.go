@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-// revokedTokensFile has one line with the hash of each token whose rotation has finished. The metadata group's leader
+// revokedTokensFile has one line with the hash of each token whose rotation has finished. Each node
 // adds them to the topology, from which a node that has missed the rotation learns of it.
 const revokedTokensFile = "revoked-tokens.txt"
 

@@ -11,10 +11,10 @@ import (
 // firstTopologyTimeout bounds the delay of a gateway's API in a cluster that is down.
 const firstTopologyTimeout = time.Second
 
-// publishRevokedTokens passes the revocations of the configuration directory to the node's replica of the metadata group.
+// publishRevokedTokens passes the revocations of the configuration directory to the Agent, which spreads them.
 func (n *node) publishRevokedTokens() {
 	if hashes, err := n.config.LoadRevokedTokens(); err == nil { // The API reports an invalid file.
-		n.router.post(message.GetGroupPort(n.layout.Metadata.ID), metadata.TokensRevoked{Hashes: hashes})
+		n.router.post(message.TopologyPort, metadata.TokensRevoked{Hashes: hashes})
 	}
 }
 

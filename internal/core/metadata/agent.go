@@ -83,6 +83,8 @@ type Agent struct {
 	contradictionTick uint64
 	// hasRefusedCopy makes a member ask the metadata group itself. Its submitter may have restarted with the only copy in the set.
 	hasRefusedCopy bool
+	// See revocation.go.
+	revokedTokens []string
 	// See retention.go.
 	hasRetiredFeedRead bool
 	nextRenewalTick    uint64
@@ -149,6 +151,9 @@ func (a *Agent) Receive(_ time.Time, m message.Message) {
 		a.publishCutover(event.Layout)
 	case message.RetiredFeedRead:
 		a.hasRetiredFeedRead = true
+	case TokensRevoked:
+		a.revokedTokens = event.Hashes
+		a.publishRevocations()
 	case leadershipChanged:
 		if a.isLeader = event.isLeader; a.isLeader {
 			a.markCorroborated()
@@ -251,6 +256,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 			a.mergeTopology(adopted)
 		}
 	}
+	a.publishRevocations()
 	a.postSettings()
 	a.checkDeletions()
 	a.renewRetention(now)

@@ -133,9 +133,9 @@ func (l *leader) recoverTopology() {
 		l.merged = adopted
 		return
 	}
-	// A cutover, or the renewal of a retention, always starts at a node. It is no sign that the log lacks other changes.
+	// A cutover, a revocation, or the renewal of a retention, always starts at a node. It is no sign that the log lacks other changes.
 	if withoutCutovers := next.Clone(); l.topology != nil && len(next.Groups) == len(l.topology.Groups) {
-		if withoutCutovers.Groups = l.topology.Groups; withoutCutovers.ComputeStamp() == l.stamp {
+		if withoutCutovers.Groups, withoutCutovers.RevokedTokens = l.topology.Groups, l.topology.RevokedTokens; withoutCutovers.ComputeStamp() == l.stamp {
 			l.proposeTopology(next, func(*layout.Topology, error) {})
 			return
 		}
@@ -187,7 +187,6 @@ func (l *leader) runController(now time.Time) {
 	if RegisterMachines(l.configured.Machines)(next, nil) != nil { // The file's later certificates are merely useful.
 		next = l.topology.Clone()
 	}
-	next.RevokeTokens(l.revokedTokens)
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
 	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now, l.tickCount - l.proposalTick}

@@ -20,7 +20,6 @@ type StateMachine struct {
 	logger *slog.Logger
 	// configured is the topology of the node's cluster file, and adopted is that of its Agent or nil.
 	configured, adopted *layout.Topology
-	revokedTokens       []string
 
 	// encoded is the replicated state. It is kept as it was logged, with any fields that this binary does not know.
 	encoded []byte
@@ -32,9 +31,6 @@ type StateMachine struct {
 
 // FileReloaded is the event that replaces the argument of NewStateMachine, so that a leader registers later certificates.
 type FileReloaded struct{ Configured *layout.Topology }
-
-// TokensRevoked is the event with the revocations in the node's configuration directory, which a leader adds to the topology.
-type TokensRevoked struct{ Hashes []string }
 
 // NewStateMachine takes the topology of the node's cluster file.
 func NewStateMachine(configured *layout.Topology, outbox message.Outbox, logger *slog.Logger) *StateMachine {
@@ -107,8 +103,6 @@ func (s *StateMachine) Receive(_ time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case topologyAdopted:
 		s.adopted = event.topology
-	case TokensRevoked:
-		s.revokedTokens = event.Hashes
 	case FileReloaded:
 		s.configured = event.Configured
 	case reportsSubmitted:

@@ -12,7 +12,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // testLeader is a leading StateMachine whose log commits when the test says so.
@@ -198,22 +197,5 @@ func TestLeaderRegistersCertificateOfReloadedFile(t *testing.T) {
 	l.runTicks(2)
 	if generation := l.StateMachine.topology.Machines[7].Generation; generation != 5 {
 		t.Errorf("the committed generation is %d, expected 5", generation)
-	}
-}
-
-func TestLeaderRevokesTokensFromSecondVersionOn(t *testing.T) {
-	for clusterVersion, expected := range map[version.Version][]string{version.Initial: nil, version.Second: {"a", "b"}} {
-		l := newTestLeader()
-		l.fixture.topology.ClusterVersion = clusterVersion
-		for _, hash := range []string{"b", "a"} {
-			l.post(TokensRevoked{[]string{hash}})
-			l.runTicks(8)
-		}
-		committed := l.StateMachine.topology
-		later := l.fixture.topology.Clone()
-		later.Epoch, later.ChangedAt = 99, l.now.Add(time.Hour)
-		if merged := later.Merge(committed); !slices.Equal(committed.RevokedTokens, expected) || !slices.Equal(merged.RevokedTokens, expected) {
-			t.Errorf("version %d has committed %q, and a merge has %q; expected %q", clusterVersion, committed.RevokedTokens, merged.RevokedTokens, expected)
-		}
 	}
 }

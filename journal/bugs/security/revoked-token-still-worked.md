@@ -6,12 +6,13 @@
 
 - **Symptom:** a gateway that had been down committed a deposit with the revoked admin token, and `status` passed.
 - **Cause:** tokens came only from each node's files.
-- **Fix:** `rotate-token --finish` appends the token's hash to `revoked-tokens.txt`. The metadata leader adds its file's hashes to the topology, from cluster version 2 on, and a merge keeps them. Every node refuses those tokens, and reports `outdated_token`.
+- **Fix:** `rotate-token --finish` appends the token's hash to `revoked-tokens.txt`. Each node adds its file's hashes to the topology, from cluster version 2 on, and a merge keeps them. Every node refuses those tokens, and reports `outdated_token`.
   `status` also reports a node that refuses the admin token or accepts a listed one, which needs no cluster version. A gateway stores no topology, so it waits up to 1 s for one before it listens.
 - **Rejected on paper.** If the command submitted the hash, it would need a running, finalized cluster, and would revoke before the distribution that the documents promise.
-  If any node spread its file's hashes, one export could revoke a token everywhere, as in N133. For the same reason the command records nothing in an export.
+- **A first version failed** the tester's script. Only the metadata leader registered hashes, at its next tick and once it had heard all sets, and the gateway returned before that. It also missed a leader that the distribution had skipped.
+  Any node now spreads them. So that a rotation in one export cannot revoke a token everywhere, as in N133, the command records nothing there.
 - **What remains:** a node accepts the token until it has a peer's topology. That is one exchange after the start of a member or a spare, or the end of a cut. Waiting for that at each start would delay every restart, because peers answer only a stamp that differs.
-- **Tests:** `TestGatewayThatMissedRotationRefusesRevokedToken`, `TestTopologyRevokesTokenOfOutdatedDirectory`, `TestLeaderRevokesTokensFromSecondVersionOn`, `TestRotationRevokesTokenOnlyOutsideExportAndIfUnused`.
+- **Tests:** `TestGatewayThatMissedRotationRefusesRevokedToken`, `TestTopologyRevokesTokenOfOutdatedDirectory`, `TestRevocationsSpreadWithoutLeaderFromSecondVersionOn`, `TestRotationRevokesTokenOnlyOutsideExportAndIfUnused`.
 - **Cost:** 67 bytes of topology per rotation. A revoked token cannot be put back. In a cluster that is down, a gateway listens 1 s later.
 
 ## A waiting feed request
