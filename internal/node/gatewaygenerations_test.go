@@ -48,17 +48,25 @@ func TestGatewayWithoutUsableDirectoryAdoptsBindings(t *testing.T) {
 	}
 }
 
-func TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart(t *testing.T) {
+// restartGatewayAfterBinding reports whether a gateway without a usable data directory keeps a binding.
+func restartGatewayAfterBinding(t *testing.T, isReboot bool) (isKept bool) {
 	n := newUnstartedNode(t, 1)
 	n.DataDirectory = filepath.Join(n.ConfigDirectory, config.FileName, "data")
-	t.Cleanup(func() {
-		_ = os.RemoveAll("/dev/shm/checkoutdb-node-" + n.Name + "@" + n.config.ClusterID)
-	})
+	clearMarks := func() { _ = os.RemoveAll("/dev/shm/checkoutdb-node-" + n.Name + "@" + n.config.ClusterID) }
+	t.Cleanup(clearMarks)
 	learned := n.generations.Merge(layout.Generations{0: layout.NewGeneration(2, 12, 0), 12: 0})
-	if err := errors.Join(n.openDisk(nil, nil), n.saveGenerations(learned), n.closeDisk()); err != nil {
+	err := errors.Join(n.openDisk(nil, nil), n.saveGenerations(learned), n.closeDisk())
+	if isReboot {
+		clearMarks()
+	}
+	if err := errors.Join(err, n.openDisk(nil, nil), n.closeDisk()); err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(n.openDisk(nil, nil), n.closeDisk()); err != nil || !n.generations.Covers(learned) {
-		t.Errorf("the restart has the generations %v and the error %v, expected %v", n.generations, err, learned)
+	return n.generations.Covers(learned)
+}
+
+func TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart(t *testing.T) {
+	if !restartGatewayAfterBinding(t, false) {
+		t.Error("the gateway has forgotten the binding")
 	}
 }

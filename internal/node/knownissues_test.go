@@ -28,3 +28,7 @@ func TestUnsavedGenerationPreventsStartAsExpected(t *testing.T) {
 	// A fix must still keep an older cluster.toml from reviving the replaced machine.
 	knownissue.ExpectFailure(t, knownissue.Deterministic, err != nil, "the start failed with %v", err)
 }
+
+func TestRebootedGatewayWithoutDirectoryForgetsBindingAsExpected(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Deterministic, !restartGatewayAfterBinding(t, true), "the gateway has forgotten the binding")
+}

@@ -16,5 +16,5 @@
 - **Cause:** it adopted bindings without saving them, so that an automatic replacement would not cut it off.
 - **Fix:** it saves the table beside the high-water marks, in memory-backed storage, before it processes what follows.
 - **What remains:** after a reboot such a gateway has no storage left, and equals a new one. It accepts the replaced machine until its first handshake with an informed node. That machine has no quorum, so it commits and reads nothing.
-  Refusing unsaved bindings would stop all those gateways at each automatic replacement, until an operator acts.
+  Refusing unsaved bindings would stop all those gateways at each automatic replacement, until an operator acts. `TestRebootedGatewayWithoutDirectoryForgetsBindingAsExpected` shows it.
 - **Test:** `TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart`. **Cost:** each gateway has a directory in `/dev/shm`, if it can create one.
