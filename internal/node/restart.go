@@ -1,15 +1,18 @@
 package node
 
 import (
+	"context"
 	"os"
 	"os/signal"
 	"syscall"
 	"unsafe"
 )
 
-func notifyTerminations() chan os.Signal {
+// notifyTerminations keeps the signal that ends ctx. It takes no later one, which must end the process at once.
+func notifyTerminations(ctx context.Context) chan os.Signal {
 	terminations := make(chan os.Signal, 1)
 	signal.Notify(terminations, syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { signal.Stop(terminations) })
 	return terminations
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestTerminationDuringRestartEndsProcess(t *testing.T) {
@@ -19,7 +21,7 @@ func TestTerminationDuringRestartEndsProcess(t *testing.T) {
 		t.Setenv(variable, "restarted")
 		received := make(chan os.Signal, 1)
 		signal.Notify(received, syscall.SIGTERM)
-		n := &node{terminations: notifyTerminations(), Options: Options{Logger: slog.Default(), FlushLog: func() {
+		n := &node{terminations: notifyTerminations(t.Context()), Options: Options{Logger: slog.Default(), FlushLog: func() {
 			_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
 			<-received
 		}}}
@@ -30,5 +32,24 @@ func TestTerminationDuringRestartEndsProcess(t *testing.T) {
 	if output, err := command.CombinedOutput(); err != nil {
 		exitErr, _ := errors.AsType[*exec.ExitError](err)
 		t.Errorf("the process ended with %v and the output %q, expected the exit status 0 and not %d", exitErr, output, restartedExitCode)
+	}
+}
+
+func TestSignalAfterEndOfContextEndsProcess(t *testing.T) {
+	const variable = "CHECKOUTDB_TEST_SECOND_SIGNAL"
+	if os.Getenv(variable) != "" {
+		ctx, cancel := context.WithCancel(t.Context())
+		notifyTerminations(ctx)
+		cancel()
+		for range 1000 {
+			_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
+			time.Sleep(10 * time.Millisecond)
+		}
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	command.Env = append(os.Environ(), variable+"=1")
+	if err := command.Run(); err == nil || err.Error() != "signal: terminated" {
+		t.Errorf("the process ended with %v, expected SIGTERM", err)
 	}
 }
