@@ -156,7 +156,7 @@ func (d *Detector) updateLoadAllowance(member int) {
 		return
 	}
 	allowance := max(d.links[member].last.loadAllowance, d.monitor.load.allowance)
-	if allowance > saturationAllowance {
+	if l := &d.links[member]; allowance > saturationAllowance && !l.outage.distortsLatency(l.heardAt, allowance) {
 		latency := min(d.getLatency(member), maxAllowance)
 		allowance += latency + min(iterationGrowthFactor*latency, latencyFactor*maxAllowance) // The latency itself must not use up the allowed silence.
 	}

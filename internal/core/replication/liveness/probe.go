@@ -46,6 +46,7 @@ type link struct {
 	// unechoedTime is for how long the member has sent probes without receiving one.
 	unechoedTime time.Duration
 	loss         lossEstimate
+	outage       outage
 	// The next probe echoes echoTime, which arrived at echoArrival. It is the first that arrived since the previous
 	// probe, which has waited the longest, or else the latest.
 	echoTime    uint64
@@ -100,6 +101,7 @@ func (d *Detector) ReceiveProbe(now time.Time, member int, p Probe) {
 	if !isSameProcess && l.isUp { // A machine that reboots resets no connection.
 		d.ObserveProcessEnd(member)
 	}
+	l.outage.observeGap(l.heardAt, now, d.loadAllowances[member])
 	l.unechoedTime += now.Sub(l.heardAt)
 	if now.Sub(l.heardAt) >= minSilence { // An outage has ended.
 		l.unechoedTime = 0
