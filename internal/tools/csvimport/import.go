@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	bulkConcurrency   = 8
 	updateConcurrency = 128
 	previewRowCount   = 5
 	maxListedUpdates  = 20
@@ -139,7 +138,7 @@ func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress
 		doneCount += counts.Created + counts.Existing
 		onProgress(doneCount, totalCount)
 	}
-	err = concurrent.RunForEach(ctx, slices.Chunk(p.creations, client.MaxBulkRows), bulkConcurrency, func(ctx context.Context, rows []*row) error {
+	err = runForChunks(ctx, p.creations, client.MaxBulkRows, func(ctx context.Context, rows []*row) error {
 		counts, err := createRows(ctx, store, f.options.Kind, rows)
 		recordProgress(counts)
 		return err

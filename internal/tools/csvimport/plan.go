@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
 // lookupRowCount makes the names and cells of that many rows fit in one request.
@@ -69,7 +67,7 @@ func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 			matches[index].addCandidate(&f.rows[index], stored)
 		}
 	}
-	err := concurrent.RunForEach(ctx, slices.Chunk(f.rows, lookupRowCount), bulkConcurrency, func(ctx context.Context, rows []row) error {
+	err := runForChunks(ctx, f.rows, lookupRowCount, func(ctx context.Context, rows []row) error {
 		var names []string
 		for _, r := range rows {
 			names = append(names, r.name)

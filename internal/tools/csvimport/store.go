@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -13,6 +14,9 @@ import (
 
 // maxPatchAttemptCount bounds the repeats of one update beside another client's patches.
 const maxPatchAttemptCount = 20
+
+// scanRestartDelay lets all nodes learn of a cutover.
+const maxScanRestartCount, scanRestartDelay = 1000, time.Second
 
 // Store is the part of client.Client that an import uses.
 type Store interface {
@@ -68,7 +72,17 @@ func findRows(ctx context.Context, store Store, kind Kind, names []string, visit
 	return err
 }
 
+// scanRows starts again when a resize replaces a group, so visit can get a row several times.
 func scanRows(ctx context.Context, store Store, kind Kind, visit func(storedRow)) error {
+	err := scanRowsOnce(ctx, store, kind, visit)
+	for i := 0; i < maxScanRestartCount && errors.Is(err, client.CursorInvalidated); i++ {
+		time.Sleep(scanRestartDelay)
+		err = scanRowsOnce(ctx, store, kind, visit)
+	}
+	return err
+}
+
+func scanRowsOnce(ctx context.Context, store Store, kind Kind, visit func(storedRow)) error {
 	options := client.ListOptions{PageSize: client.MaxBulkRows}
 	if kind == Accounts {
 		return visitRows(store.ListAccounts(ctx, options), convertAccount, visit)
