@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -153,6 +154,9 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 		return
 	}
 	isAnswer := err == nil && !isRetryable(response.StatusCode)
+	if c.node.isEndpoint {
+		c.checkEndpointConnection(response, err)
+	}
 	if isAnswer && (!c.mayHaveExecuted || settlesWrite(response.StatusCode, response.Body)) {
 		c.node.recordAnswer(response.ReceivedAt)
 		c.group.budget.RecordAnswer(c.attemptCount)
@@ -198,6 +202,22 @@ func (c *call) GetDeadline() time.Duration { return c.deadline }
 
 // IsCancelled implements retrybudget.Call.
 func (c *call) IsCancelled() bool { return c.checkCancellation() != nil }
+
+// checkEndpointConnection replaces connections that stay open, but yield only timeouts and 5xx responses. The failures of
+// a group's member at its own address do not count, because a new connection would lead to the same node.
+func (c *call) checkEndpointConnection(response httpclient.Response, err error) {
+	host, schedule := c.node.host, &c.node.reconnections
+	if c.isBulk {
+		host, schedule = c.node.bulkHost, &c.node.bulkReconnections
+	}
+	switch {
+	case err == nil && response.StatusCode < http.StatusInternalServerError:
+		schedule.recordAnswer(response.ReceivedAt)
+	case err != nil && !errors.Is(err, httpclient.ErrTimeout), slices.Contains(c.group.listMembers(), c.node):
+	case schedule.recordFailure(c.exchange.StartedAt+c.wait, httpclient.Now()):
+		host.Reconnect()
+	}
+}
 
 func (c *call) isRouteStale(response httpclient.Response) bool {
 	return response.StatusCode == http.StatusMisdirectedRequest && !c.node.isEndpoint

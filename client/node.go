@@ -27,6 +27,8 @@ type node struct {
 	isEndpoint bool
 	// bulkHost has its own connections, so that a page of megabytes delays no checkout.
 	host, bulkHost *httpclient.Host
+	// reconnections and bulkReconnections belong to those two, and apply only to an endpoint.
+	reconnections, bulkReconnections reconnectionSchedule
 
 	health atomic.Int32
 	// answeredAt is the time of the last final answer to a call, or of a 429 as a leader. An overloaded leader is working,
@@ -61,10 +63,12 @@ func (n *node) send(host *httpclient.Host, e *httpclient.Exchange) {
 	n.client.wakeMonitor()
 }
 
-func (n *node) recordAnswer(now time.Duration) {
-	// Every call reads this cache line, so few answers write it.
-	if now-time.Duration(n.answeredAt.Load()) > time.Millisecond {
-		n.answeredAt.Store(int64(now))
+func (n *node) recordAnswer(now time.Duration) { storeCoarseTime(&n.answeredAt, now) }
+
+// storeCoarseTime writes at most once per millisecond, because every call reads the cache line of target.
+func storeCoarseTime(target *atomic.Int64, now time.Duration) {
+	if now-time.Duration(target.Load()) > time.Millisecond {
+		target.Store(int64(now))
 	}
 }
 

@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -14,6 +15,8 @@ const (
 	maxHTTP1Dials = 8
 )
 
+var errReconnecting = fmt.Errorf("%w: the connection was replaced because all its requests failed", ErrNotSent)
+
 // dialState is guarded by the host's mutex.
 type dialState struct {
 	dialCount int
@@ -22,8 +25,11 @@ type dialState struct {
 	http1Until  time.Duration
 	// nextExtraDialAt delays a further HTTP/2 connection after a failed dial.
 	nextExtraDialAt time.Duration
-	// failedAddresses are the host name's IP addresses whose last dial failed.
+	// failedAddresses are the host name's IP addresses whose last dial failed, or that Reconnect has left.
 	failedAddresses []string
+	// connectedAddress is that of the last dial that succeeded, and dialTimeoutCount the number that have timed out since.
+	connectedAddress string
+	dialTimeoutCount int
 }
 
 // dialForWaiting opens connections for the waiting exchanges. The caller holds the mutex.
@@ -43,6 +49,14 @@ func (h *Host) addHTTP2Connection() {
 	if h.dialCount == 0 && len(*h.accepting.Load()) < maxHTTP2Connections && Now() >= max(h.nextExtraDialAt, h.http1Until) {
 		h.startDial(false)
 	}
+}
+
+// Reconnect ends all connections once their exchanges have finished. The next dial prefers another address of the host's name.
+func (h *Host) Reconnect() {
+	h.mutex.Lock()
+	h.markAddressFailed(h.connectedAddress)
+	h.mutex.Unlock()
+	h.drainConnections(func(net.Conn) bool { return true }, errReconnecting)
 }
 
 func (h *Host) countConnections() int { return len(h.http1Connections) + len(h.http2Connections) }

@@ -16,7 +16,15 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// negotiate opens a connection. multiplexed is nil if its protocol is HTTP/1.1. Each address gets a whole DialTimeout.
+const (
+	// Each dial that times out doubles the timeouts of the next. That of the TCP connect doubles only once, because the
+	// backoff of a longer series of SYN segments would delay the recovery from a partition.
+	maxConnectDoublingCount, maxHandshakeDoublingCount = 1, 3
+	// handshakeRoundTripCount covers TLS 1.2 or a long certificate chain, and the HTTP/2 prefaces.
+	handshakeRoundTripCount = 4
+)
+
+// negotiate opens a connection. multiplexed is nil if its protocol is HTTP/1.1. Each address gets its own timeouts.
 func (h *Host) negotiate(isHTTP1 bool) (socket net.Conn, multiplexed *http2Connection, err error) {
 	hostName, port, err := net.SplitHostPort(h.address)
 	if err != nil {
@@ -48,27 +56,67 @@ func (h *Host) sortAddresses(addresses []string) {
 func (h *Host) recordDial(address string, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.failedAddresses = slices.DeleteFunc(h.failedAddresses, func(failed string) bool { return failed == address })
-	if err != nil {
-		h.failedAddresses = append(h.failedAddresses, address)
+	if err == nil {
+		h.unmarkAddress(address)
+		h.connectedAddress, h.dialTimeoutCount = address, 0
+		return
+	}
+	h.markAddressFailed(address)
+	if os.IsTimeout(err) {
+		h.dialTimeoutCount++
 	}
 }
 
+// markAddressFailed and unmarkAddress require the mutex.
+func (h *Host) markAddressFailed(address string) {
+	h.unmarkAddress(address)
+	h.failedAddresses = append(h.failedAddresses, address)
+}
+
+func (h *Host) unmarkAddress(address string) {
+	h.failedAddresses = slices.DeleteFunc(h.failedAddresses, func(failed string) bool { return failed == address })
+}
+
+func (h *Host) getDialTimeouts() (connectTimeout, handshakeTimeout time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.pool.DialTimeout << min(h.dialTimeoutCount, maxConnectDoublingCount), h.pool.DialTimeout << min(h.dialTimeoutCount, maxHandshakeDoublingCount)
+}
+
 func (h *Host) negotiateAt(hostName, address string, isHTTP1 bool) (net.Conn, *http2Connection, error) {
-	ctx, cancel := context.WithTimeoutCause(h.lifetime, h.pool.DialTimeout, os.ErrDeadlineExceeded)
+	connectTimeout, handshakeTimeout := h.getDialTimeouts()
+	start := time.Now()
+	ctx, cancel := context.WithTimeoutCause(h.lifetime, connectTimeout, os.ErrDeadlineExceeded)
 	defer cancel()
-	socket, err := h.openSocket(ctx, hostName, address, isHTTP1)
-	if err != nil && ctx.Err() != nil {
-		err = &net.OpError{Op: "dial", Net: "tcp", Err: context.Cause(ctx)}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, describeDialError(ctx, err)
 	}
-	if socket != nil {
-		if peer, isTCP := socket.RemoteAddr().(*net.TCPAddr); isTCP && peer.IP.IsLoopback() {
-			h.HasLoopbackPeer.Store(true)
-		}
+	return h.performHandshakes(socket, hostName, address, isHTTP1, handshakeTimeout+handshakeRoundTripCount*time.Since(start))
+}
+
+// describeDialError keeps the end of ctx from looking like the end of a caller's context.
+func describeDialError(ctx context.Context, err error) error {
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		return &net.OpError{Op: "dial", Net: "tcp", Err: os.ErrDeadlineExceeded}
+	}
+	return err
+}
+
+func (h *Host) performHandshakes(tcpSocket net.Conn, hostName, address string, isHTTP1 bool, timeout time.Duration) (net.Conn, *http2Connection, error) {
+	ctx, cancel := context.WithTimeoutCause(h.lifetime, timeout, os.ErrDeadlineExceeded)
+	defer cancel()
+	socket, err := h.secureSocket(ctx, tcpSocket, hostName, isHTTP1)
+	if err != nil {
+		closeSocket(tcpSocket)
+		return nil, nil, describeDialError(ctx, err)
+	}
+	if peer, isTCP := socket.RemoteAddr().(*net.TCPAddr); isTCP && peer.IP.IsLoopback() {
+		h.HasLoopbackPeer.Store(true)
 	}
 	tlsSocket, isTLS := socket.(*tls.Conn)
-	if err != nil || isHTTP1 || isTLS && tlsSocket.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
-		return socket, nil, err
+	if isHTTP1 || isTLS && tlsSocket.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
+		return socket, nil, nil
 	}
 	// A proxy that ignores the preface is as silent as a paused node, but answers HTTP/1.1 meanwhile.
 	var answersHTTP1 atomic.Bool
@@ -103,9 +151,10 @@ func (h *Host) probeHTTP1(ctx context.Context, address string) bool {
 	return err == nil
 }
 
-func (h *Host) openSocket(ctx context.Context, hostName, address string, isHTTP1 bool) (net.Conn, error) {
+// secureSocket performs the TLS handshake if the scheme has one.
+func (h *Host) secureSocket(ctx context.Context, socket net.Conn, hostName string, isHTTP1 bool) (net.Conn, error) {
 	if h.scheme == "http" {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return socket, nil
 	}
 	config := cmp.Or(h.pool.TLS.Clone(), new(tls.Config))
 	config.ServerName = cmp.Or(config.ServerName, hostName)
@@ -115,5 +164,6 @@ func (h *Host) openSocket(ctx context.Context, hostName, address string, isHTTP1
 	}
 	config.ClientSessionCache = cmp.Or(config.ClientSessionCache, h.sessionCache)
 	config.DynamicRecordSizingDisabled = true // Each record is a write of its own.
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	tlsSocket := tls.Client(socket, config)
+	return tlsSocket, tlsSocket.HandshakeContext(ctx)
 }

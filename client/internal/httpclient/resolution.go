@@ -86,12 +86,18 @@ func (h *Host) listOutdatedAddresses(name string) []netip.Addr {
 
 func (h *Host) drainOutdatedConnections(name string) {
 	outdated := h.listOutdatedAddresses(name)
-	isOutdated := func(socket net.Conn) bool { return slices.Contains(outdated, getPeerAddress(socket)) }
 	h.mutex.Lock()
 	h.isResolving = false
 	h.scheduleResolution()
+	h.mutex.Unlock()
+	h.drainConnections(func(socket net.Conn) bool { return slices.Contains(outdated, getPeerAddress(socket)) }, errAddressChanged)
+}
+
+// drainConnections fails the exchanges that are queued at the outdated connections with err.
+func (h *Host) drainConnections(isOutdated func(net.Conn) bool, err error) {
+	h.mutex.Lock()
 	for _, c := range h.http1Connections {
-		c.isDraining = isOutdated(c.socket)
+		c.isDraining = c.isDraining || isOutdated(c.socket)
 	}
 	h.idle = slices.DeleteFunc(h.idle, func(c *http1Connection) bool {
 		if c.isDraining {
@@ -103,7 +109,7 @@ func (h *Host) drainOutdatedConnections(name string) {
 	h.mutex.Unlock()
 	for _, c := range connections {
 		if isOutdated(c.socket) {
-			c.drain(maxStreamID, errAddressChanged)
+			c.drain(maxStreamID, err)
 		}
 	}
 }

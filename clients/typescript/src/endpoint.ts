@@ -1,4 +1,6 @@
+import dns from "node:dns";
 import http2 from "node:http2";
+import { isIP, type LookupFunction } from "node:net";
 
 const pingTimeoutMs = 500;
 /** For how long a failed endpoint gets requests only if all others have failed too. */
@@ -8,6 +10,9 @@ const maxSessionMegabytes = 1000;
 /** It covers the largest page. The default of 64 KiB allows only that much per round trip. */
 const receiveWindowBytes = 16 << 20;
 const maxConnectTimeoutMs = 16_000;
+/** The first delay outlasts a failover. It doubles, so that an outage of the whole cluster causes few handshakes. */
+const minReconnectionDelayMs = 2000;
+const maxReconnectionDelayMs = 16_000;
 
 export interface Response {
   status: number;
@@ -19,6 +24,14 @@ export interface Response {
 export class Endpoint {
   #connection: Connection | undefined;
   #avoidedUntil = 0;
+  #answerTime = 0;
+  #reconnectionTime = 0;
+  /** The failures since the last answer or reconnection. */
+  #failures: { startTime: number; delayMs: number } | undefined;
+  /** The addresses of the host name that connections have tried first, the latest last. */
+  #usedAddresses: string[] = [];
+  /** Set from a connection error until a response. A failed call, in contrast, may be the fault of its group. */
+  isUnreachable = false;
   /** How long a connect outlasts the timeouts of attempts. It doubles, because new calls keep arriving with the shortest timeout. */
   connectTimeoutMs = 0;
 
@@ -34,6 +47,48 @@ export class Endpoint {
   avoid(): void {
     this.#avoidedUntil = performance.now() + avoidanceMs;
   }
+
+  recordAnswer(): void {
+    this.#answerTime = performance.now();
+    this.#failures = undefined;
+  }
+
+  /**
+   * Replaces a connection that yields only timeouts and 5xx responses. A TCP load balancer, or a name with several addresses,
+   * selects a node only for a new connection, and a node that is cut off keeps its old ones. An answer was due from dueTime on.
+   */
+  recordFailure(dueTime: number): void {
+    const now = performance.now();
+    if (dueTime < this.#reconnectionTime) return;
+    this.#failures ??= { startTime: Math.max(this.#answerTime, Math.min(dueTime, now)), delayMs: minReconnectionDelayMs };
+    if (now - this.#failures.startTime < this.#failures.delayMs) return;
+    this.#failures = { startTime: now, delayMs: Math.min(2 * this.#failures.delayMs, maxReconnectionDelayMs) };
+    this.#reconnectionTime = now;
+    if (!this.#connection?.isConnecting) this.close();
+  }
+
+  /** Asks an unreachable endpoint in the background, at most once per avoidanceMs, so that no call serves as the probe. */
+  startProbeIfDue(timeoutMs: number): void {
+    if (!this.isUnreachable || this.isAvoided) return;
+    this.avoid();
+    const sendProbe = async () => {
+      await this.getConnection().send({ ":path": "/healthz" }, undefined, Math.min(timeoutMs, avoidanceMs));
+      this.#avoidedUntil = 0;
+    };
+    sendProbe().catch(() => this.avoid());
+  }
+
+  /** Gives each new connection the address that was used least recently. */
+  readonly lookUpAddresses: LookupFunction = (hostName, options, callback) => {
+    dns.lookup(hostName, { ...options, all: true }, (error, addresses) => {
+      const sorted = error ? [] : [...addresses].sort((a, b) => this.#usedAddresses.indexOf(a.address) - this.#usedAddresses.indexOf(b.address));
+      const [first, ...others] = sorted;
+      if (!first) return callback(error, []);
+      this.#usedAddresses = [...others.map(({ address }) => address).filter((address) => this.#usedAddresses.includes(address)), first.address];
+      if (options.all) callback(null, sorted);
+      else callback(null, first.address, first.family);
+    });
+  };
 
   getConnection(): Connection {
     if (!this.#connection?.isOpen) this.#connection = new Connection(this);
@@ -60,17 +115,25 @@ class Connection {
     this.#host = endpoint.url.host;
     // api-bundle.pem has the nodes' certificates, without their authority.
     const options = { ca: endpoint.ca, allowPartialTrustChain: true, maxSessionMemory: maxSessionMegabytes, signal: this.#socketController.signal };
-    this.#session = http2.connect(endpoint.url, { ...options, settings: { initialWindowSize: receiveWindowBytes } });
+    this.#session = http2.connect(endpoint.url, { ...options, ...getNameOptions(endpoint), settings: { initialWindowSize: receiveWindowBytes } });
     this.#session.on("connect", () => {
       endpoint.connectTimeoutMs = 0;
       if (!this.#session.destroyed) this.#session.setLocalWindowSize(receiveWindowBytes);
     });
-    this.#session.on("error", () => endpoint.avoid()); // Each stream gets the error too.
+    // Each stream gets the error too.
+    this.#session.on("error", () => {
+      endpoint.isUnreachable = true;
+      endpoint.avoid();
+    });
     this.#session.unref(); // Only the timer of an attempt keeps the process alive.
   }
 
   get isOpen(): boolean {
     return !this.#session.closed && !this.#session.destroyed;
+  }
+
+  get isConnecting(): boolean {
+    return this.#session.connecting;
   }
 
   /** Sends one attempt. A timeout or signal resets only its stream, which tells the node that the client has left. */
@@ -84,10 +147,12 @@ class Connection {
     }, timeoutMs);
     this.#streamCount++;
     try {
-      return await exchange(stream, body, () => {
+      const response = await exchange(stream, body, () => {
         this.#receivedChunkCount++;
         timer.refresh();
       });
+      this.#endpoint.isUnreachable = false;
+      return response;
     } catch (error) {
       // Node.js leaves a session open that has used up its stream IDs or its memory, and fails each later stream.
       if (!isTimedOut && !signal?.aborted) this.close();
@@ -131,6 +196,11 @@ class Connection {
       clearTimeout(timer);
     });
   }
+}
+
+/** SNI allows no IP address, and no final dot (RFC 6066, section 3). */
+function getNameOptions({ url: { hostname }, lookUpAddresses }: Endpoint): { servername?: string; lookup?: LookupFunction } {
+  return hostname.startsWith("[") || isIP(hostname) ? {} : { servername: hostname.replace(/\.$/, ""), lookup: lookUpAddresses };
 }
 
 function exchange(stream: http2.ClientHttp2Stream, body: string | undefined, reportProgress: () => void): Promise<Response> {

@@ -9,6 +9,8 @@ import type { Problem } from "./types.js";
 const initialBackoffMs = 25;
 const maxBackoffMs = 1600;
 const maxTimeoutFactor = 8;
+/** A call that has failed this often also tries the unreachable endpoints, one of which may only be too distant for a probe. */
+const maxSelectiveAttemptCount = 5;
 
 export interface ClientOptions {
   /** URLs of nodes or proxies, such as https://order-1.example:7200. Any node serves every request. */
@@ -81,7 +83,7 @@ export class Transport {
     let timeoutMs = this.#attemptTimeoutMs;
     for (let attempt = 0; ; attempt++) {
       await this.#pacer.waitForTurn();
-      const endpoint = this.#selectEndpoint();
+      const endpoint = this.#selectEndpoint(attempt);
       const startTime = performance.now();
       let reply: Reply | undefined, failure: unknown;
       try {
@@ -92,6 +94,8 @@ export class Transport {
       } catch (error) {
         failure = error;
       }
+      if (reply && reply.status < 500) endpoint.recordAnswer();
+      else if (!request.signal?.aborted) endpoint.recordFailure(startTime + (request.waitMs ?? 0));
       if (reply && (reply.status < 300 || (request.key !== undefined && declineStatuses.includes(reply.status)))) return reply;
       if (reply) failure = new ApiError(reply.body as Problem);
       // A refusal says nothing about an earlier attempt, except for a 422, which names a stored outcome.
@@ -122,9 +126,12 @@ export class Transport {
     return headers;
   }
 
-  #selectEndpoint(): Endpoint {
-    const healthy = this.#endpoints.filter((endpoint) => !endpoint.isAvoided);
-    const candidates = healthy.length > 0 ? healthy : this.#endpoints;
+  #selectEndpoint(attempt: number): Endpoint {
+    const reachable = this.#endpoints.filter((endpoint) => !endpoint.isUnreachable);
+    if (reachable.length > 0) for (const endpoint of this.#endpoints) endpoint.startProbeIfDue(this.#attemptTimeoutMs);
+    const usable = reachable.length > 0 && attempt < maxSelectiveAttemptCount ? reachable : this.#endpoints;
+    const healthy = usable.filter((endpoint) => !endpoint.isAvoided);
+    const candidates = healthy.length > 0 ? healthy : usable;
     return candidates[this.#nextIndex++ % candidates.length] as Endpoint;
   }
 }

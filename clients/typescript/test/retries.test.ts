@@ -3,10 +3,11 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import dns from "node:dns";
 import http2 from "node:http2";
-import { type AddressInfo, connect } from "node:net";
+import { type AddressInfo, connect, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { test, type TestContext } from "node:test";
 
+import { Endpoint } from "../src/endpoint.js";
 import { ApiError, Client, type ClientOptions, OutcomeUnknownError } from "../src/index.js";
 
 type Answer = number | "reset" | "silence" | "truncation" | { status: number; body: string };
@@ -146,4 +147,62 @@ test("a burst of calls is sent over many turns of the event loop, in order", asy
   assert.ok(requestMock.mock.callCount() <= 200, `${requestMock.mock.callCount()} attempts started before a response could be read`);
   await outcomes;
   assert.deepEqual(keys.slice(1), burstKeys.map((key) => `"${key}"`));
+});
+
+test("a host name's final dot is not sent in SNI", async (t) => {
+  const connectMock = t.mock.method(http2, "connect", () => assert.fail("no connection"));
+  for (const host of ["order-1.example.", "127.0.0.1", "[::1]"]) {
+    await assert.rejects(new Client({ endpoints: [`https://${host}:7200`], token: "token", retryTimeoutMs: 1 }).getOrder("order"));
+  }
+  assert.deepEqual(connectMock.mock.calls.map((call) => (call.arguments[1] as http2.SecureClientSessionOptions).servername), ["order-1.example", undefined, undefined]);
+});
+
+test("a connection whose calls all fail is replaced, at the name's next address", async (t) => {
+  const { server: cutOffServer } = await startMock(t, [503]);
+  const { port } = cutOffServer.address() as AddressInfo;
+  const server = http2.createServer((_request, response) => response.writeHead(201).end("{}"));
+  await once(server.listen(port, "127.0.0.3"), "listening");
+  const addresses = ["127.0.0.1", "127.0.0.3"].map((address) => ({ address, family: 4 }));
+  t.mock.method(dns, "lookup", (_host: string, _options: unknown, callback: (...results: unknown[]) => void) => setImmediate(callback, null, addresses));
+  const connectMock = t.mock.method(http2, "connect");
+  const client = new Client({ endpoints: [`http://localhost:${port}`], token: "token", attemptTimeoutMs: 60_000 });
+  t.after(() => (client.close(), server.close()));
+  assert.equal((await client.checkOut("alice", "k", cart)).status, "committed");
+  assert.equal(connectMock.mock.callCount(), 2);
+});
+
+test("reconnections back off, and need uninterrupted failures", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  for (const [hasAnswers, expectedSeconds] of [[false, [3, 7, 15, 31, 47]], [true, []]] as const) {
+    const endpoint = new Endpoint(new URL("http://127.0.0.1"), undefined);
+    const seconds: number[] = [];
+    t.mock.method(endpoint, "close", () => seconds.push(now / 1000));
+    for (now = 1000; now < 60_000; now += 100) {
+      if (hasAnswers && now % 1000 === 0) endpoint.recordAnswer();
+      endpoint.recordFailure(now);
+    }
+    assert.deepEqual(seconds, expectedSeconds);
+  }
+});
+
+test("a dead endpoint gets no calls while the others fail some, until it answers a probe", async (t) => {
+  const [working, dead] = [await startMock(t, [201]), await startMock(t, [201])];
+  const [workingPort, deadPort] = [working, dead].map(({ server }) => (server.address() as AddressInfo).port);
+  let [isDead, refusedCount] = [true, 0];
+  dead.server.prependListener("connection", (socket: Socket) => isDead && (refusedCount++, socket.resetAndDestroy()));
+  const workingKeys: unknown[] = [];
+  working.server.removeAllListeners("stream").on("stream", (stream, headers) => {
+    const status = workingKeys.push(headers["idempotency-key"]) % 2 ? 503 : 201;
+    stream.resume().respond({ ":status": status });
+    stream.end(JSON.stringify({ status, code: "code" }));
+  });
+  const client = new Client({ endpoints: [workingPort, deadPort].map((port) => `http://127.0.0.1:${port}`), token: "token", attemptTimeoutMs: 60_000 });
+  t.after(() => client.close());
+  const startTime = performance.now();
+  for (let i = 0; i < 20; i++) await client.checkOut("alice", "k", cart);
+  const maxCount = 2 + (performance.now() - startTime) / 3000;
+  assert.ok(refusedCount <= maxCount, `the dead endpoint got ${refusedCount} connections, expected at most ${maxCount}`);
+  isDead = false;
+  while (!dead.keys.includes('"k"')) await client.checkOut("alice", "k", cart);
 });
