@@ -36,13 +36,25 @@ func (c *Config) LoadAPITrust(node Node) (*APITrust, error) {
 		name, err := c.selectNodeCertificateName(node)
 		return &APITrust{AuthorityFile: filepath.Join(c.Directory, authorityFile), HostName: name}, err
 	}
-	name, err := selectAPICertificateName(filepath.Join(directory, apiCertificateFile), getHost(node.APIAddress))
-	trust := &APITrust{HostName: name}
-	path := filepath.Join(c.Directory, apiAuthorityFile)
-	if _, err := os.Stat(path); err == nil {
-		trust.AuthorityFile = path
+	path := filepath.Join(directory, apiCertificateFile)
+	name, err := selectAPICertificateName(path, getHost(node.APIAddress))
+	return &APITrust{AuthorityFile: c.selectAPIAuthorityFile(path), HostName: name}, err
+}
+
+// selectAPIAuthorityFile returns ca.pem if that verifies the chain at certificatePath, and otherwise api-ca.pem if it exists.
+func (c *Config) selectAPIAuthorityFile(certificatePath string) string {
+	clusterPath, apiPath := filepath.Join(c.Directory, authorityFile), filepath.Join(c.Directory, apiAuthorityFile)
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	leaf, err := readLeaf(certificatePath)
+	if errors.Join(err, addCertificates(options.Roots, clusterPath), addCertificates(options.Intermediates, certificatePath)) == nil {
+		if _, err := leaf.Verify(options); err == nil {
+			return clusterPath
+		}
 	}
-	return trust, err
+	if _, err := os.Stat(apiPath); err == nil {
+		return apiPath
+	}
+	return ""
 }
 
 // formatGenerationName returns a DNS name that only the node's certificates from this generation on have. A client that can
@@ -77,7 +89,7 @@ func (c *Config) selectNodeCertificateName(node Node) (string, error) {
 // selectAPICertificateName returns host or, if that is an IP address, a name of the certificate at path.
 func selectAPICertificateName(path, host string) (string, error) {
 	if net.ParseIP(host) == nil {
-		return host, nil
+		return strings.TrimSuffix(host, "."), nil // No certificate has the final dot of an absolute name.
 	}
 	leaf, err := readLeaf(path)
 	switch {
