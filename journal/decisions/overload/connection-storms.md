@@ -41,3 +41,34 @@ Version 2.6 can neither change a backlog, nor see that a client has left before 
 
 Fixed rates recover a little sooner, but fit one machine: they are too high for a small proxy, and cap clients without keep-alive on a large one.
 The limit per thread scales. Its price is a reset where a rate would queue, so it applies only for 2 s after a client has abandoned a request. Clients that wait cause no storm, and get none.
+
+## Results
+
+The number of whole seconds after the trigger's end from which on 99% of the checkouts were timely. A pause or a threefold burst lasts 2 s. The aim was 3 s, at 15,000/s or half of the capacity.
+A killed leader failed no checkout in the five runs that had one after a recovery.
+
+| Target | Rate | Leader paused | All paused | Burst |
+|---|--:|--:|--:|--:|
+| One node, 2 cores, plain | 15,000 | 1 | 1 | 0 |
+| One node, 2 cores, TLS | 15,000 | 2 | 2 | 1 |
+| The same with 1 KB of metadata, two runs | 11,000 | **4**, 2 | 2 | **5**, **4** |
+| Ten nodes that share 4 cores, plain | 15,000 | 0 | 2 | 0 |
+| The same with TLS | 8,000 | 0 | 3 | 0 |
+| The same with TLS | 15,000 | 0 | **5** | 0 |
+| Proxy, 3 cores, plain, 1 KB of metadata | 7,500 | 0 | 2 | 1 |
+| Proxy, 3 cores, RSA 2048 | 7,500 | 0 | 2 | 1 |
+| Proxy, 2 cores, P-256, `--single-hop` | 4,500 | 0 | 1 | 0 |
+| Proxy, 1 core, plain | 2,500 | 0 | 1 | 0 |
+| Proxy, 1 core, RSA 2048 | 2,500 | 0 | 2 | 2 |
+
+The misses are above half of the capacity: that node committed at most 19,000/s, and the ten nodes use over 3 of their 4 cores at 15,000/s. Handshakes then take the cores that would drain the backlog,
+since they yield to a Loop only while it has unread sockets. With two cores instead of four for the clients, the ten nodes never recovered from a pause of all, but the clients' own iterations took 1.2 s, so those runs show nothing about the nodes.
+
+**Cost.** Cores in use without a fault, before and after, in three alternating runs. The standard workload was not timed; its requests gain one atomic load.
+
+| | Before | After |
+|---|---|---|
+| One node, plain, 15,000/s | 0.69, 0.68, 0.68 | 0.72, 0.70, 0.67 |
+| Proxy with TLS, 7,000/s | 1.23, 1.77, 1.51 | 1.25, 1.55, 1.51 |
+
+Clients without keep-alive still get 4,000 plain or 1,200 TLS connections per second through three cores, the rates that were tried.
