@@ -87,7 +87,12 @@ func (s *hostedStore) listSources(ctx context.Context, kind streamKind) (sources
 	header := streamHeader{kind, s.group.ID, status.Term, status.AppliedIndex}
 	for _, i := range rand.Perm(len(s.group.Members)) {
 		if member := s.group.Members[i]; member != s.node.self.ID {
-			source := func() (io.ReadWriteCloser, error) { return s.node.openStream(ctx, member, header) }
+			source := func() (io.ReadWriteCloser, error) {
+				if err := s.checkMember(member, kind); err != nil {
+					return nil, err
+				}
+				return s.node.openStream(ctx, member, header)
+			}
 			sources = append(sources, func() (io.ReadWriteCloser, error) { return s.sourceBackoff.openStream(i, source) })
 		}
 	}

@@ -67,7 +67,7 @@ func (n *node) serveStream(from layout.NodeID, stream io.ReadWriter) error {
 	if header.Kind == pushSnapshot {
 		err = s.receiveSnapshot(from, header.Term, stream)
 	} else {
-		err = s.servePull(header, stream)
+		err = s.servePull(from, header, stream)
 	}
 	if errors.Is(err, store.ErrCheckpointTooOld) {
 		s.requestCheckpoint()
@@ -78,7 +78,18 @@ func (n *node) serveStream(from layout.NodeID, stream io.ReadWriter) error {
 	return nil
 }
 
-func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error {
+// checkMember runs on both sides of a pull. Rows that name their history need no earlier message between the two.
+func (s *hostedStore) checkMember(member layout.NodeID, kind streamKind) error {
+	if kind == pullRows && s.getReplica().CanRequestPoints() {
+		return nil
+	}
+	return s.getReplica().CheckMember(member)
+}
+
+func (s *hostedStore) servePull(from layout.NodeID, header streamHeader, stream io.ReadWriter) error {
+	if err := s.checkMember(from, header.Kind); err != nil {
+		return err
+	}
 	index, term := s.GetDurablePosition()
 	switch {
 	case s.getReplica().IsDiverged():
@@ -91,10 +102,6 @@ func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error
 		return fmt.Errorf("unknown stream kind %d", header.Kind)
 	case index <= header.AppliedIndex:
 		return fmt.Errorf("%w: index %d, expected more than %d", store.ErrCheckpointTooOld, index, header.AppliedIndex)
-	}
-	// A receiver that lags cannot tell whether the snapshot continues its group's history, or an abandoned one.
-	if err := s.getReplica().CheckLeader(); err != nil {
-		return err
 	}
 	return s.WriteSnapshot(context.Background(), stream)
 }

@@ -102,6 +102,8 @@ type peerDisk struct {
 	// committed is from the member's last trailer, and reportsConflict from its last report.
 	committed       HistoryPoint
 	reportsConflict bool
+	// isCompared means that a trailer has set committed.
+	isCompared bool
 	// last is the end of its log as of its last RecoveryRequest, and hasGivenUpTail the result of isGivenUpTail for it.
 	last           HistoryPoint
 	hasGivenUpTail bool

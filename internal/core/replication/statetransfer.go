@@ -8,6 +8,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
@@ -23,13 +24,20 @@ type logHistory struct {
 	committed HistoryPoint
 	last      raftlog.Position
 	// isDetached means that last is the position of the store, and that chain may start after it.
-	isDetached, hasLeader bool
+	isDetached bool
+	// agreeingMembers are those that pass CheckMember.
+	agreeingMembers layout.MemberSet
 }
 
 // update reuses the memory of chain.
 func (h *logHistory) update(g *raftGroup) {
 	h.committed, h.last = g.getCommittedPoint(), g.log.getLast()
-	h.isDetached, h.hasLeader = g.state == recovery.Detached, g.leaderID != raft.None
+	h.isDetached, h.agreeingMembers = g.state == recovery.Detached, 0
+	for member := range g.peers {
+		if (g.peers[member].disk.isCompared || g.leaderID != raft.None) && !g.hasConflict(member) {
+			h.agreeingMembers |= 1 << member
+		}
+	}
 	if h.chain = h.chain[:0]; h.isDetached {
 		h.chain = append(h.chain, g.detached.chain...)
 		return
@@ -81,13 +89,14 @@ func (r *Replica) EncodeAppliedPoint(maxIndex uint64) (index uint64, encoded []b
 // CanRequestPoints reports whether every member answers with EncodeAppliedPoint. Any goroutine may call it.
 func (r *Replica) CanRequestPoints() bool { return r.Outbox.VersionGate.Allows(version.Second) }
 
-// CheckLeader returns an error unless the replica leads, or follows a leader and so has no conflict with it. Two members
-// that pass have one history, because only one can have a quorum. Any goroutine may call it.
-func (r *Replica) CheckLeader() error {
+// CheckMember returns an error if this replica knows of a conflict with node, or has neither a leader nor node's committed
+// point. Two members that pass it for each other have one history, because the one that has committed more can tell.
+// Any goroutine may call it.
+func (r *Replica) CheckMember(node layout.NodeID) error {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	if !r.logHistory.hasLeader {
-		return errors.New("the replica has no leader that has confirmed its history")
+	if !r.logHistory.agreeingMembers.Contains(r.Group.FindMember(node)) {
+		return errors.New("the two members have different histories, or have not compared them yet")
 	}
 	return nil
 }

@@ -65,13 +65,28 @@ func TestRepairSourceMustHaveOwnHistory(t *testing.T) {
 	}
 }
 
-func TestOnlyLeaderConfirmsHistoryWithoutPoint(t *testing.T) {
-	f := startAppliedMember(t, 0, latestEntries)
-	if f.replica.CheckLeader() == nil {
-		t.Error("CheckLeader succeeded without a leader")
-	}
-	if f.winElection(); f.replica.CheckLeader() != nil {
-		t.Error("CheckLeader failed for a leader")
+// An election can need the checkpoint of a member that must first be repaired.
+func TestMembersWithoutLeaderCompareTheirHistories(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, other []raftlog.Entry
+		isAccepted bool
+	}{
+		"one history":     {latestEntries, latestEntries[:4], true},
+		"a shorter other": {latestEntries, oldDiskEntries, false},
+		"a longer other":  {oldDiskEntries, latestEntries, false},
+	} {
+		own, other := startAppliedMember(t, 0, test.own), startAppliedMember(t, 1, test.other)
+		if own.replica.CheckMember(1) == nil {
+			t.Errorf("%s: CheckMember succeeded before any message", name)
+		}
+		own.requestReports(0)
+		own.deliverMessages(other)
+		other.deliverMessages(own)
+		own.runTicks(1)
+		other.runTicks(1)
+		if err := errors.Join(own.replica.CheckMember(1), other.replica.CheckMember(0)); (err == nil) != test.isAccepted {
+			t.Errorf("%s: CheckMember returned %v", name, err)
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ func cutTrailer(reader *codec.Reader) (t trailer, isValid bool) {
 // admitMessage reports whether a member's message may be processed, and otherwise tells the member why not.
 func (g *raftGroup) admitMessage(member int, messageType message.Type, t *trailer) bool {
 	g.raiseDiskEpoch(member, t.diskEpochs[member])
-	g.peers[member].disk.committed = t.committed
+	g.peers[member].disk.committed, g.peers[member].disk.isCompared = t.committed, true
 	switch {
 	case messageType == message.RecoveryReport: // It may show a conflict, across which epochs are not comparable.
 	case g.isStale(member, t) || messageType != message.RecoveryRequest && g.hasConflict(member):

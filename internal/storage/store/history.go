@@ -12,9 +12,8 @@ type History interface {
 	EncodeAppliedPoint(maxIndex uint64) (index uint64, encoded []byte)
 	// CheckSourcePoint takes that result of another replica.
 	CheckSourcePoint(encoded []byte) error
-	// CanRequestPoints is false while a source may run the previous release. Both sides must then pass CheckLeader.
+	// CanRequestPoints is false while a source may run the previous release. Whoever opens and accepts the streams must then compare the histories.
 	CanRequestPoints() bool
-	CheckLeader() error
 }
 
 // SetHistory must precede the repairs of a replica's store, in both roles. They may call getHistory from any goroutine.
@@ -22,11 +21,8 @@ func (t *tree) SetHistory(getHistory func() History) { t.getHistory = getHistory
 
 // sendHistory precedes rows that depend on the entries up to index.
 func (t *tree) sendHistory(stream io.Writer, request *repairRequest, index uint64) error {
-	if t.getHistory == nil {
+	if t.getHistory == nil || !request.needsHistory {
 		return nil
-	}
-	if !request.needsHistory {
-		return t.getHistory().CheckLeader()
 	}
 	appliedIndex, encoded := t.getHistory().EncodeAppliedPoint(max(request.maxIndex, index))
 	if appliedIndex < index || encoded == nil {
@@ -38,10 +34,8 @@ func (t *tree) sendHistory(stream io.Writer, request *repairRequest, index uint6
 // checkHistory takes the first frame of the reply to request.
 func (t *tree) checkHistory(request *repairRequest, frame []byte) error {
 	switch {
-	case t.getHistory == nil || len(frame) == 0 || frame[0] == errorFrame:
+	case !request.needsHistory || len(frame) == 0 || frame[0] == errorFrame:
 		return nil
-	case !request.needsHistory:
-		return t.getHistory().CheckLeader()
 	case frame[0] != historyFrame:
 		return fmt.Errorf("the reply starts with a frame of type %d, expected its history", frame[0])
 	}

@@ -9,11 +9,9 @@ import (
 type namedHistory struct {
 	name         string
 	appliedIndex uint64
-	leaderError  error
 }
 
 func (h namedHistory) CanRequestPoints() bool { return h.name != "" }
-func (h namedHistory) CheckLeader() error     { return h.leaderError }
 func (h namedHistory) getHistory() History    { return h }
 
 func (h namedHistory) EncodeAppliedPoint(maxIndex uint64) (uint64, []byte) {
@@ -34,17 +32,14 @@ func openPeerWithHistory(t *testing.T, index uint64, history namedHistory) []Rep
 }
 
 func TestRepairRefusesRowsOfAnotherHistory(t *testing.T) {
-	noLeader := errors.New("no leader")
 	for name, test := range map[string]struct {
 		own, source namedHistory
 		isAccepted  bool
 	}{
-		"the same history":          {namedHistory{"own", 2, noLeader}, namedHistory{"own", 2, noLeader}, true},
-		"another history":           {namedHistory{"own", 2, nil}, namedHistory{"other", 2, nil}, false},
-		"a point before the rows":   {namedHistory{"own", 2, nil}, namedHistory{"own", 1, nil}, false},
-		"no points, but one leader": {namedHistory{}, namedHistory{}, true},
-		"a source without a leader": {namedHistory{}, namedHistory{leaderError: noLeader}, false},
-		"a store without a leader":  {namedHistory{leaderError: noLeader}, namedHistory{}, false},
+		"the same history":        {namedHistory{"own", 2}, namedHistory{"own", 2}, true},
+		"another history":         {namedHistory{"own", 2}, namedHistory{"other", 2}, false},
+		"a point before the rows": {namedHistory{"own", 2}, namedHistory{"own", 1}, false},
+		"no points":               {namedHistory{}, namedHistory{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, store := openDamagedStore(t, Options{})
@@ -60,10 +55,10 @@ func TestRepairRefusesRowsOfAnotherHistory(t *testing.T) {
 
 func TestLaterRowOfAnotherHistoryIsRefused(t *testing.T) {
 	_, store := openDamagedStore(t, Options{})
-	store.SetHistory(namedHistory{"own", 2, nil}.getHistory)
+	store.SetHistory(namedHistory{"own", 2}.getHistory)
 	store.TrackEntries(func() uint64 { return 2 })
 	for name, isAccepted := range map[string]bool{"other": false, "own": true} {
-		sources := openPeerWithHistory(t, 5, namedHistory{name, 5, nil})
+		sources := openPeerWithHistory(t, 5, namedHistory{name, 5})
 		store.SetRowSources(func() ([]RepairSource, uint64) { return sources, 5 })
 		if _, _, err := store.fetchLaterRow([]byte("account")); (err == nil) != isAccepted {
 			t.Errorf("fetchLaterRow returned %v for the history %q", err, name)
