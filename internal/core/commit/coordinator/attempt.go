@@ -49,6 +49,9 @@ func (l *leader) AddAttempt(now time.Time, scheduled *scheduler.Transaction) *tw
 	if t.lastSequence = a.Sequence; t.Plan.IsCart() {
 		t.Plan.PurchasedAt = a.CreatedAt
 	}
+	if t.Plan.Spec.Operation == schema.ReleaseHold {
+		a.CreditTimeout = l.getCreditTimeout(&a.Attempt)
+	}
 	if failpoint.Active == failpoint.RecoverByKey {
 		l.recordStartedTransaction(a)
 	}

@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"bytes"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // abortInvalidHoldEnd changes the decisions that must not be stored for a hold's checkout or release.
@@ -34,6 +36,18 @@ func (l *leader) checkExpiry(plan *operation.Plan, timestamp int64) *boundaryWai
 		return &boundaryWait{l, hold.ExpiresAt}
 	}
 	return nil
+}
+
+// maxExpiryQueueDelay is the time after a hold's expiry by which its votes should have arrived.
+const maxExpiryQueueDelay = 700 * time.Millisecond
+
+// getCreditTimeout returns the twophase.Attempt.CreditTimeout of a release.
+func (l *leader) getCreditTimeout(a *twophase.Attempt) time.Duration {
+	hold, _ := schema.PeekHold(a.Plan.Request)
+	if a.CreatedAt < hold.ExpiresAt || !l.outbox.VersionGate.Allows(version.Second) {
+		return 0
+	}
+	return time.Duration(max(maxExpiryQueueDelay.Milliseconds()-(a.CreatedAt-hold.ExpiresAt), 1)) * time.Millisecond
 }
 
 // replanRelease precedes each retry of a release. It writes units off only directly after the votes that refused them.

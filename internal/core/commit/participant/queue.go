@@ -101,7 +101,7 @@ func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
 // findBlockedChange returns the change for which a prepare with vote must wait, or nil.
 func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *prepareQueue) *commit.Change {
 	isShort := p.traits.IsShared && vote.Verdict == commit.Contended && vote.IsShortage
-	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
+	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0 || previous != nil && prepare.QueueTimeout > 0 && prepare.Changes[0].Kind != commit.Purchase) {
 		return nil
 	}
 	for i := range prepare.Changes {
@@ -149,7 +149,7 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 		if len(q.prepares) == 0 {
 			delete(l.queuesBySKU, string(q.sku))
 		} else if !q.isStalled {
-			wakeAt = message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout()))
+			wakeAt = message.GetEarlier(message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout())), q.getCreditDeadline())
 		}
 		return len(q.prepares) == 0
 	})
@@ -189,9 +189,10 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	if q.prepares = slices.DeleteFunc(q.prepares, hasLeft); q.isStalled && !wasStalled {
 		p.reportStall(q)
 	}
-	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
+	mayReserveAll, deadline := len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit), q.getCreditDeadline()
+	if mayReserveAll || !deadline.IsZero() && !now.Before(deadline) {
 		for _, queued := range q.prepares {
-			if !queued.IsDebit() {
+			if !queued.IsDebit() && (mayReserveAll || queued.timeout > 0) {
 				p.dequeuePrepare(q, queued, false)
 				hasChanged = true
 			}
@@ -244,6 +245,17 @@ func (p *Participant) getFreeQuantity(q *prepareQueue, row *escrow.Row) int64 {
 	}
 	lowest, _ := row.GetBounds()
 	return lowest
+}
+
+// getCreditDeadline returns when the first credit's timeout ends, or the zero time. All credits with a timeout are then
+// reserved together, which leaves the debits a time without credits.
+func (q *prepareQueue) getCreditDeadline() (deadline time.Time) {
+	for _, queued := range q.prepares {
+		if queued.pending != nil && queued.timeout > 0 && !queued.IsDebit() {
+			deadline = message.GetEarlier(deadline, queued.queuedAt.Add(queued.timeout))
+		}
+	}
+	return deadline
 }
 
 // mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.

@@ -25,7 +25,11 @@ import (
 const exclusiveRetryCount = 3
 
 // MayWait reports whether a queued attempt holds no later participant, and all earlier ones unless its queue is stalled.
+// A wait with a CreditTimeout ends by itself, and so cannot deadlock.
 func MayWait(a *twophase.Attempt) bool {
+	if a.CreditTimeout > 0 {
+		return true
+	}
 	queuedIndex := a.FindQueuedBranch()
 	for i := range a.Branches {
 		if isStarted := a.IsStarted(i); isStarted && i > queuedIndex || !isStarted && i < queuedIndex && !a.Branches[queuedIndex].Stage.IsStalled {
@@ -118,9 +122,10 @@ func (s *Scheduler) BlockCustomer(t *Transaction) { s.searching.Add(t.Plan.Owner
 // UnblockCustomer does nothing without a BlockCustomer.
 func (s *Scheduler) UnblockCustomer(t *Transaction) { s.searching.Remove(t.Plan.OwnerHash, t) }
 
+// isBlocked lets the end of a hold, which has a deadline, make an exclusive attempt yield. New holds wait, so few can do that.
 func (s *Scheduler) isBlocked(t *Transaction) bool {
 	return t.blocker != nil && t.blocker.IsBlocking() ||
-		s.exclusive.Len() > 0 && s.exclusive.Find(t.Plan.OwnerHash, nil) != nil ||
+		s.exclusive.Len() > 0 && t.Plan.Spec.ActiveHolds >= 0 && s.exclusive.Find(t.Plan.OwnerHash, nil) != nil ||
 		s.searching.Len() > 0 && s.searching.Find(t.Plan.OwnerHash, nil) != nil
 }
 

@@ -97,7 +97,7 @@ func (s *Scheduler) startAttempt(now time.Time, t *Transaction) {
 	a := s.host.AddAttempt(now, t)
 	t.state, t.attempt = Running, a
 	s.attempts.AddBranches(a)
-	if !t.applyPendingDecline(a) {
+	if !t.applyPendingDecline(a) && a.CreditTimeout == 0 {
 		s.assignStages(now, t, a)
 	}
 	if t.needsExclusiveAttempt() {

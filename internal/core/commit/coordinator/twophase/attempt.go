@@ -70,6 +70,9 @@ type Attempt struct {
 	// Branches has the payment group's first. It is empty if the decision needed no vote.
 	Branches  []Branch
 	startedAt time.Time
+	// CreditTimeout is positive for an expiry, which inventory reserves after at most that long in a queue. It therefore
+	// needs no stages, and may wait in all queues at once.
+	CreditTimeout time.Duration
 	// progressAge is its age at the start of its latest stage or wait in a queue, from which its timeouts count.
 	progressAge time.Duration
 
