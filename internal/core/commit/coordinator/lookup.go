@@ -16,6 +16,9 @@ import (
 
 // This file has the requests that read the store. A read can finish later than its request, and after the term.
 
+// storedBytesPerWork are written and checkpointed in the time of one unit of admission.Work.
+const storedBytesPerWork = 16
+
 func (l *leader) confirmRead(caller rpc.Caller, serve func()) {
 	l.proposer.ConfirmRead(func(now time.Time, isConfirmed bool) {
 		l.now = now
@@ -97,19 +100,28 @@ func (l *leader) lookUpSubject(w scheduler.Waiter, spec *operation.Spec, request
 		default:
 			spec.Resolve(&request, subject.Body)
 			w.Request = request.Append(nil)
-			w.Caller.SetHiddenWork(measureSubjectWork(w.Request, subject.Body))
+			w.Caller.SetHiddenWork(measureSubjectWork(&request, w.Request, subject.Body))
 			l.startKeyed(l.now, &w, spec, &request, subject.Body)
 		}
 	})
 }
 
-// measureSubjectWork takes a resolved request. That of a release has its hold's lines.
-func measureSubjectWork(request, subject []byte) admission.Work {
-	if schema.PeekOperation(request) == schema.Refund {
-		order, _ := schema.DecodeOrderView(subject) // The read has just encoded it.
-		request = order.Record.Request
+// measureSubjectWork takes a resolved request with its encoding. That of a release has its hold's lines.
+func measureSubjectWork(request *schema.Request, encoded, subject []byte) admission.Work {
+	if request.Operation != schema.Refund {
+		return admission.MeasureCartWork(encoded)
 	}
-	return admission.MeasureCartWork(request)
+	order, _ := schema.DecodeOrderView(subject) // The read has just encoded it.
+	lineCount, size := 0, len(order.Record.Request)
+	if request.Refunded != nil {
+		lineCount, size = len(request.Refunded.Lines), len(encoded)
+	} else {
+		for range schema.PeekLines(order.Record.Request) {
+			lineCount++
+		}
+	}
+	// Inventory stores a schema.Transfer with the whole refund for each line.
+	return admission.MeasureCartWork(order.Record.Request) + admission.Work(lineCount*size/storedBytesPerWork)
 }
 
 // lookUpOutcome replays the stored outcome of a new transaction's key, or else starts the transaction.
