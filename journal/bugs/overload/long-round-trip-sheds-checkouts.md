@@ -12,6 +12,6 @@ an outcome. With a sell-out and a delay of 400 ms, all had. No answer was wrong.
 **Rejected,** without a measurement: ignoring timeouts below the lowest recent latency. An overload raises that latency too, and the gateway would then keep the queue that makes all its clients time out.
 
 **Fix.** Late answers limit a gateway only if that leader has answered a write in time within the last 10 s, and a limit that gives no timely answer ends ([control loop](../../decisions/overload/control-loop.md)).
-A link that becomes that slow can thus still shed for 10 s. The fix was tested in the gateway's model only.
+A link that became that slow still shed for 10 s, until [a later fix](probes-counted-as-late-writes.md). The fix was tested in the gateway's model only.
 
 **Test.** `TestLongRoundTripShedsNothing`.

@@ -8,6 +8,9 @@
 
 **Fix.** An order group's responses say whether its leader reaches all participants. An answered write with that flag ends the outage, also for the items that already wait.
 
-**Cost.** A batch with an item that waits for a row in doubt now waits with it. A gateway that gets no other answer from the group [still shortens the next timeouts](../../../docs/known-issues.md#batch-after-long-wait).
+**Cost.** A batch with an item that waits for a row in doubt now waits with it.
 
-**Test.** `TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable`.
+**Second fix.** A gateway that got no other answer from the group still shortened the next timeouts. It now probes the group once a second while an item has waited 200 ms without any answered write.
+Late answers to probes and reads no longer count as an order group's availability.
+
+**Test.** `TestOneLongWaitShortensLaterBatchesOnlyIfParticipantIsUnreachable`, `TestOneLongWaitShortensLaterBatches`.

@@ -15,3 +15,5 @@ By then 500,000 checkouts were waiting, and the oldest had reached their deadlin
 
 **Change.** Without `--safety-only`, the scenario now counts a miss, and ends, if the nodes answer less than half of its normal load. The low goodput of nodes that exceed a client's timeout at any load remains,
 and `TestOverloadOfStarvedNodesLosesGoodputAsExpected` shows it.
+
+**Undone (U67).** That change turned unanswered checkouts from a failure into a miss, so the scenario again offers the overload in every run. The low goodput is not fixed, and the run beside busy loops was not repeated.
