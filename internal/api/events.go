@@ -46,6 +46,7 @@ func (e *exchange) handleEvents() {
 			subscription.cancel()
 			subscription = e.server.feedWatcher.subscribe(e.server.backend, w.cursor.Segments)
 		}
+		isLastRead := !time.Now().Before(waitEnd)
 		isAtEnd, isOK := w.readSegments()
 		switch {
 		case !isOK:
@@ -56,7 +57,7 @@ func (e *exchange) handleEvents() {
 				w.output = append(w.output[:len(w.output)-1], `,"has_more":true}`...)
 			}
 			return
-		case w.itemCount > 0 || isAtEnd && !w.awaitEvents(subscription, waitEnd):
+		case w.itemCount > 0 || isAtEnd && (isLastRead || !w.awaitEvents(subscription, waitEnd)):
 			w.finishFeedPage()
 			return
 		case !e.reserveBytes(w.limit * typicalItemBytes):
@@ -111,11 +112,16 @@ func (w *pageWriter) finishFeedPage() (isOK bool) {
 	return true
 }
 
-// awaitEvents holds neither a core nor a page's memory. It returns false at waitEnd, and once the client or the server leaves.
+// awaitEvents holds neither a core nor a page's memory. It returns false once the client or the server leaves.
+// At waitEnd it asks for a last read, because a silent watch can also mean that this node is cut off.
 func (e *exchange) awaitEvents(subscription *feedSubscription, waitEnd time.Time) (mayHaveEvents bool) {
 	e.releaseCPU()
 	e.reduceReservation(0)
-	for time.Now().Before(waitEnd) && !e.IsCancelled.Load() && !e.server.isStopping.Load() {
+	for !e.IsCancelled.Load() && !e.server.isStopping.Load() {
+		if !time.Now().Before(waitEnd) {
+			e.acquireCPU()
+			return true
+		}
 		select {
 		case <-subscription.changes:
 			e.acquireCPU()
@@ -135,7 +141,7 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 	for i := range queue {
 		queue[i] = (w.cursor.GroupIndex + i) % len(segments)
 	}
-	failure := schema.OK
+	failure, hasAdvanced := schema.OK, false
 	for len(queue) > 0 && !w.isFull() {
 		fanOut := min(len(queue), maxEventFanOut)
 		w.resetCalls()
@@ -165,7 +171,7 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 			}
 			w.cursor.Positions[index] = page.Cursor
 			if page.HasMore {
-				queue = append(queue, index)
+				queue, hasAdvanced = append(queue, index), true
 			}
 			if len(page.Items) > 0 {
 				w.cursor.GroupIndex = (index + 1) % len(segments)
@@ -173,7 +179,8 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 		}
 	}
 	// An unavailable group does not hold back the others' events, but an empty page means that all are at their end.
-	if w.itemCount == 0 && failure != schema.OK {
+	// A 503 would also undo a segment's advance past other partitions' events.
+	if w.itemCount == 0 && failure != schema.OK && (len(queue) == 0 || !hasAdvanced) {
 		w.failPage(failure)
 		return false, false
 	}

@@ -50,3 +50,35 @@ func TestInvalidFiltersAreNamed(t *testing.T) {
 		f.send("GET /v1/"+query, "").expectResponse(400, expected)
 	}
 }
+
+func TestWaitEndsWithEmptyPageOnlyIfItsGroupsStillAnswer(t *testing.T) {
+	var readCount atomic.Int64
+	f := newFixture(t, func(_ layout.GroupID, request *schema.Request) schema.Response {
+		if request.Operation == schema.WatchEvents {
+			time.Sleep(10 * time.Millisecond)
+			return schema.Response{Body: new(schema.FeedChange).Append(nil)}
+		} else if readCount.Add(1) > 1 {
+			return schema.Response{Code: schema.Unavailable}
+		}
+		return schema.Response{Body: new(schema.PageBuilder).Finish([]byte{1}, false)}
+	})
+	f.send("GET /v1/events?partition=3/256&wait=1", "").expectResponse(503, "unavailable")
+}
+
+func TestFailedGroupLeavesPageToSparseEventsOfAnother(t *testing.T) {
+	var readCount atomic.Int64
+	f := newFixture(t, func(group layout.GroupID, _ *schema.Request) schema.Response {
+		if group != 0 {
+			time.Sleep(maxPageDuration)
+			return schema.Response{Code: schema.Unavailable}
+		}
+		page := schema.PageBuilder{}
+		if readCount.Add(1) == 2 {
+			page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout}).Append(nil), nil))
+		}
+		return schema.Response{Body: page.Finish([]byte{byte(readCount.Load())}, readCount.Load() == 1)}
+	})
+	f.send("GET /v1/events?partition=0/2", "").expectResponse(200, `"has_more":true`)
+	f.send("GET /v1/events?partition=0/2", "").expectResponse(200, "order.committed")
+	f.send("GET /v1/events?partition=0/2", "").expectResponse(503, "unavailable")
+}
