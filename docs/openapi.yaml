@@ -342,7 +342,7 @@ paths:
       operationId: findAvailability
       tags: [storefront]
       summary: Read the availability of those of up to 1,000 SKUs that exist, in any order, without waiting for transactions
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AvailabilityLookup"}}}}
       responses:
         "200":
           description: OK
@@ -974,7 +974,7 @@ components:
         operation: {type: string, enum: [checkout, deposit, withdrawal, adjustment, refund, cancel, hold]}
         status_code: {type: integer}
         body:
-          oneOf:
+          anyOf:
             - {$ref: "#/components/schemas/Order"}
             - {$ref: "#/components/schemas/Transfer"}
             - {$ref: "#/components/schemas/Adjustment"}
@@ -999,6 +999,7 @@ components:
               stock: {$ref: "#/components/schemas/Amount"}
               purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
               on_sale: {type: boolean, description: True if omitted}
+              sale: {$ref: "#/components/schemas/Sale"}
     NewAccounts:
       type: object
       additionalProperties: false
@@ -1011,6 +1012,12 @@ components:
       required: [names]
       properties:
         names: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Name"}}
+    AvailabilityLookup:
+      type: object
+      additionalProperties: false
+      required: [names]
+      properties:
+        names: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
     BulkResult:
       type: object
       required: [created, existing]

@@ -9,6 +9,7 @@
 | No TLS on Node.js 22.8 | `allowPartialTrustChain` exists in 20.18 and from 22.9. | `engines` and the guide exclude 21 and 22.0 to 22.8, none of which was a long-term release. Verifying certificates in the client instead would have meant turning off Node.js's own check. |
 | A write with an aborted signal threw a bare `TimeoutError`. | An early return skipped the classification. | It throws `OutcomeUnknownError`. |
 | `examples/checkout` could not buy during a sale. | It sent the list price. | It sends the current price. |
+| `openapi.yaml` refused a bulk creation with a `sale` and a refund's key record, and allowed 10,000 names in an availability lookup. | It was not updated with those features. | Corrected. CI does not yet compare it with real exchanges. |
 
 **Tests:** "new calls do not keep a slow name lookup from ending", "a response that keeps arriving outlasts the longest timeout" and "an aborted write" in `clients/typescript/test/retries.test.ts`; `TestExamplesBuyAndCapture`.
 
