@@ -11,8 +11,10 @@ groups:
 
       - alert: CheckoutdbGroupsDown
         expr: >-
-          max by (kind) (checkoutdb_cluster_groups) - count by (kind) (count by (kind, group) (checkoutdb_group_state)) > 0
-          or max by (kind) (checkoutdb_cluster_groups) unless on (kind) checkoutdb_group_state
+          max by (kind) (checkoutdb_cluster_groups)
+          - count by (kind) (count by (kind, group) (checkoutdb_group_state unless on (instance, group) checkoutdb_group_inactive)) > 0
+          or max by (kind) (checkoutdb_cluster_groups)
+          unless on (kind) (checkoutdb_group_state unless on (instance, group) checkoutdb_group_inactive)
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} {{ $labels.kind }} groups have no replica that answers scrapes"}

@@ -32,6 +32,20 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No node answers scrapes"}
 
+  - name: an order replica set is down while a retired group has replicas
+    interval: 1m
+    input_series:
+      - {series: 'checkoutdb_cluster_groups{instance="a",kind="order"}', values: 2x9}
+      - {series: 'checkoutdb_group_state{instance="a",group="order-0",kind="order",state="leader"}', values: 1x9}
+      - {series: 'checkoutdb_group_inactive{instance="a",group="order-0"}', values: 1x9}
+      - {series: 'checkoutdb_group_state{instance="a",group="order-1",kind="order",state="leader"}', values: 1x9}
+    alert_rule_test:
+      - alertname: CheckoutdbGroupsDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: order}
+            exp_annotations: {summary: "1 order groups have no replica that answers scrapes"}
+
   - name: one node is cut off, then most
     interval: 1m
     input_series:

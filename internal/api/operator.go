@@ -185,7 +185,7 @@ func (e *exchange) handleMetrics() {
 	status := s.backend.GetStatus()
 	s.metrics.WriteRequests(output)
 	metrics.WriteStatus(output, &status)
-	metrics.WriteLayout(output, s.getLayout())
+	metrics.WriteLayout(output, s.getLayout(), &status)
 	metrics.WriteReadiness(output, s.backend.ProbeReadiness().Check() == nil)
 	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)

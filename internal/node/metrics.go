@@ -32,7 +32,7 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
 		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
 		{"topology_epoch", "gauge", "Epoch of the topology that this node has applied.", topology.Epoch},
-		{"topology_operations", "gauge", "Running operations in that topology, such as replacements.", len(topology.Operations)},
+		{"topology_operations", "gauge", "Running replacements and resizes in that topology.", len(n.getConfig().DescribeOperations())},
 		{"cluster_version", "gauge", "Active cluster version.", n.topology.gate.GetActive()},
 		{"supported_cluster_version", "gauge", "Highest cluster version that this binary supports.", version.Supported.Max},
 	} {

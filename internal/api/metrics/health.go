@@ -28,11 +28,21 @@ func writeDiskSpace(output *bytes.Buffer, disk *control.DiskSpace) {
 	}
 }
 
-// WriteLayout writes the configured group counts, by which an alert notices a group whose replicas are all down.
-func WriteLayout(output *bytes.Buffer, l *layout.Layout) {
+// WriteLayout writes the counts of active groups and the node's other groups, by which an alert notices a group whose replicas are all down.
+func WriteLayout(output *bytes.Buffer, l *layout.Layout, status *control.Status) {
 	f := StartFamily(output, "checkoutdb_cluster_groups", "gauge", "Active groups.")
 	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
 		f.WriteSample(len(l.ListGroups(kind)), FormatLabel("kind", kind.String()))
+	}
+	isInactive := map[string]bool{}
+	for i := range l.Groups {
+		isInactive[l.Groups[i].Name] = l.Groups[i].State != layout.ActiveGroup
+	}
+	f = StartFamily(output, "checkoutdb_group_inactive", "gauge", "1 for a replica of a group that a resize is filling or has retired.")
+	for _, group := range status.Groups {
+		if isInactive[group.Group] {
+			f.WriteSample(1, FormatLabel("group", group.Group))
+		}
 	}
 }
 

@@ -200,8 +200,11 @@ func (l *leader) runController(now time.Time) {
 	}
 }
 
-// hasHadSpares reports whether some role has more machines than members.
+// hasHadSpares reports whether some role has more machines than members, or a resize has used or freed some.
 func hasHadSpares(t *layout.Topology) bool {
+	if slices.ContainsFunc(t.Groups, func(g layout.PlacedGroup) bool { return g.Step > 0 }) {
+		return true
+	}
 	assignments, isStorageRole := t.ListAssignments(), map[string]bool{}
 	for id, a := range assignments {
 		isStorageRole[t.Machines[id].Role] = isStorageRole[t.Machines[id].Role] || a.State == layout.MemberMachine

@@ -32,8 +32,12 @@ type observation struct {
 	unchangedTicks uint64
 }
 
-// finishReplacements removes the operations whose member votes again.
+// finishReplacements removes the operations whose member votes again, or whose replica set has no group left.
 func finishReplacements(t *layout.Topology, reports Reports) {
+	sets := t.ListReplicaSets()
+	t.Operations = slices.DeleteFunc(t.Operations, func(o layout.Operation) bool {
+		return !slices.ContainsFunc(sets, func(members [layout.ReplicaCount]layout.NodeID) bool { return slices.Contains(members[:], o.Member) })
+	})
 	for _, m := range newCluster(t, reports).machines {
 		if m.report != nil && m.report.IsVerified {
 			t.Operations = slices.DeleteFunc(t.Operations, func(o layout.Operation) bool { return o == newReplacement(m) })

@@ -145,3 +145,23 @@ func TestReplacementsPerHourAreLimited(t *testing.T) {
 		f.requireReplacement(t, 2, o)
 	}
 }
+
+func TestReplacementEndsWithItsReplicaSet(t *testing.T) {
+	const member, formerMember = 2, 12
+	f := newFixture(2)
+	f.stopMachines(member, formerMember)
+	f.topology.Operations = []layout.Operation{{Kind: layout.ReplaceOperation, Member: member}, {Kind: layout.ReplaceOperation, Member: formerMember}}
+	if finishReplacements(f.topology, f.reports); len(f.topology.Operations) != 1 || f.topology.Operations[0].Member != member {
+		t.Errorf("the operations are %v, expected only that of node %d", f.topology.Operations, member)
+	}
+}
+
+func TestClusterThatHasGrownOntoAllSparesHasHadSpares(t *testing.T) {
+	topology := newFixture(2).topology
+	topology.Machines = topology.Machines[:2*layout.ReplicaCount]
+	before := hasHadSpares(topology)
+	topology.Groups[0].Step = 1
+	if before || !hasHadSpares(topology) {
+		t.Errorf("hasHadSpares is %t before a resize and %t after it, expected false and true", before, hasHadSpares(topology))
+	}
+}
