@@ -72,6 +72,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The backlog after a failure at peak](decisions/overload/backlog-after-failure.md)
 - [Queues of new connections are bounded by time](decisions/overload/connection-storms.md)
 - [One control loop at the gateway](decisions/overload/control-loop.md)
+- [Count the work that a request's bytes do not show](decisions/overload/hidden-work.md)
 - [Load shedding](decisions/overload/overload.md)
 
 ### decisions/performance
@@ -201,6 +202,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
+- [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
 - [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
@@ -212,9 +215,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [A disconnect did not end a profile or trace](bugs/api/abandoned-profile.md)
 - [Concurrent batches timed out behind each other's responses](bugs/api/batch-timed-out-behind-other-responses.md)
+- [A close behind pipelined requests, or after a half-close, did not cancel the request](bugs/api/close-without-event.md)
 - [A closed standard error ended the node](bugs/api/closed-log-pipe.md)
 - [A patch applied after its client had closed behind a TCP proxy](bugs/api/closed-patch-applied-behind-tcp-proxy.md) (superseded)
 - [A conditional patch never won beside a repricer](bugs/api/conditional-patch-starved.md) (superseded)
+- [A cut-off node told a waiting consumer that it had caught up (N113)](bugs/api/cut-off-wait-reported-caught-up.md)
 - [A distant client's patch lost every race](bugs/api/distant-patch-starved.md) (superseded)
 - [A reset replaced the refusal of a large upload](bugs/api/early-refusal-lost-to-reset.md)
 - [The runbook allowed an edit that made clients refuse a node](bugs/api/edited-api-host-failed-tls.md)
@@ -256,9 +261,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One group's outage blocks a Go client's other checkouts through HAProxy (partly fixed)](bugs/api/proxy-streams-during-outage.md)
 - [`Upgrade: h2c` got 503 through HAProxy](bugs/api/proxy-upgrade-header.md)
 - [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
+- [A release that named one line ended the whole hold](bugs/api/release-ignored-body.md)
 - [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
 - [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
 - [With `--single-hop`, a paused storefront failed other clients' lookups (N163)](bugs/api/single-hop-lookup-stall.md)
+- [During one group's outage, a sparse partition got none of another's events (N159)](bugs/api/sparse-partition-lost-its-progress.md)
 - [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md) (superseded)
 - [During a healthy resize, the status page advised `recover-quorum` (part of N165)](bugs/api/status-page-advised-recover-quorum.md)
 - [With TLS, an orderly HTTP/1.1 close did not cancel the request (N105)](bugs/api/tls-close-kept-request.md)
@@ -290,6 +297,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A new refund has the `event_id` of a lost one](bugs/backup/refund-event-id-after-restore.md) (superseded)
 - [A refused restore resumed the writes of an empty group](bugs/backup/refused-restore-resumed-empty-group.md)
 - [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md) (superseded)
+- [Replays during the last backup failed a move](bugs/backup/replays-failed-move.md)
 - [A backup that started again was listed as the latest, but `restore` refused it (N101)](bugs/backup/restarted-backup-was-unrestorable.md)
 - [`restore` congested slow links with copies of its batches](bugs/backup/restore-congested-slow-links.md)
 - [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md) (superseded)
@@ -302,6 +310,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/client
 
+- [HAProxy and the TypeScript client refused valid API certificates](bugs/client/absolute-names-and-cluster-authority.md)
 - [An applied patch matched `PreconditionFailed`](bugs/client/applied-patch-matched-412.md)
 - [The timeout of batched checkouts never grew](bugs/client/batch-timeout-never-grew.md)
 - [A cancelled call returned before its request was closed](bugs/client/call-returned-before-close.md)
@@ -311,9 +320,12 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A call of an idle Go client could miss its timeout](bugs/client/client-monitor-missed-handover.md)
 - [The Go client read from the old cluster after a resize](bugs/client/client-read-old-cluster.md) (superseded)
 - [Three results of the Go client broke its contract](bugs/client/client-results-contract.md)
+- [Both clients stayed at a node that was cut off from its peers](bugs/client/client-stayed-at-cut-off-node.md)
 - [The Go client still used the old cluster after a move](bugs/client/client-stayed-on-old-cluster.md)
+- [The Go client never connected with TLS at a round trip of 350 ms](bugs/client/distant-tls-never-connected.md)
 - [The checkout example failed its retry after a price change](bugs/client/example-retry-after-price-change.md)
 - [An idle Go client stayed at a name's old address](bugs/client/idle-client-kept-old-address.md)
+- [The documented key rotation stopped running storefronts](bugs/client/key-rotation-stopped-storefronts.md)
 - [A large batch never finished on a slow link](bugs/client/large-batch-on-slow-link.md)
 - [A loopback alias exposed the token](bugs/client/loopback-alias-exposes-token.md)
 - [A partial DNS failure closed the Go client's working connections](bugs/client/partial-dns-answer-closed-connection.md)
@@ -328,6 +340,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Abandoned reads never expired](bugs/commit/abandoned-reads-never-expired.md)
 - [An abandoned checkout kept its hold locked for 2 s (N108)](bugs/commit/abandoned-request-kept-lock.md)
 - [An adjustment's `out_of_stock` appeared after the restock that ended its cause](bugs/commit/adjustment-declined-after-restock.md)
+- [The read of an adjustment's key was not linearizable with its SKU](bugs/commit/adjustment-key-read-missed-commit.md)
 - [A customer's batch ran one round trip at a time](bugs/commit/alternating-stages-serialized-batch.md)
 - [Carts that spanned inventory groups livelocked at a sell-out](bugs/commit/bundle-livelock.md)
 - [After a burst, bundles behind a unit in doubt kept all stock of their other SKU](bugs/commit/burst-of-bundles-kept-other-sku.md)
@@ -335,6 +348,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [After an accepted payment loss, a cancellation could block its customer and SKUs](bugs/commit/cancelled-count-blocked-customer.md)
 - [Card declines searched all of a customer's orders, one after another](bugs/commit/card-declines-searched-all-orders.md)
 - [Buyers of a unit in doubt got other checkouts shed](bugs/commit/contended-buyers-filled-window.md)
+- [Holds of several sold-out SKUs expired late](bugs/commit/contended-holds-expired-late.md)
 - [`POST /v1/accounts` counted its own rows as existing after a step-down](bugs/commit/creation-counts-after-step-down.md)
 - [A bulk creation counted its own rows as existing](bugs/commit/creation-counts-own-rows.md)
 - [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
@@ -353,6 +367,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A card cart with a contended authorization stored a false purchase-limit decline](bugs/commit/limit-decline-with-contended-authorization.md)
 - [A batch's purchase-limit declines blocked reads of its SKUs](bugs/commit/limit-declines-stalled-batch.md)
 - [Over-limit carts with one authorization were declined one at a time](bugs/commit/limit-declines-waited-for-authorization.md)
+- [One lost block of holds stopped all later expiries (N127)](bugs/commit/lost-hold-stopped-expiries.md)
 - [Behind HAProxy, declines got 503 on slow links](bugs/commit/no-decline-behind-proxy.md)
 - [Small credits kept a decline from requests shorter than the votes](bugs/commit/no-decline-during-credits.md)
 - [One wrong clock could open a sale early or late (U6, U7)](bugs/commit/one-clock-moved-group-time.md)
@@ -379,7 +394,10 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A hold's units were written off although they fit the stock (N115)](bugs/commit/stale-overflow-wrote-off-hold.md)
 - [The hint of a stalled queue outlasted the stall](bugs/commit/stalled-hint-renewed-itself.md)
 - [A new inventory leader reserved the refused prepares of a failed coordinator](bugs/commit/takeover-reserved-refused-prepares.md)
+- [Timeouts kept the last units of a bundle unsold (N144, N12)](bugs/commit/timeouts-undid-sell-out.md)
 - [Declines of waiting card checkouts searched all of a customer's orders](bugs/commit/waiting-card-carts-searched-all-orders.md)
+- [A customer's waiting carts delayed the checkouts and expiries of its holds](bugs/commit/waiting-carts-delayed-holds.md)
+- [Carts that waited for a unit in doubt withheld their other SKU (N168, U51)](bugs/commit/waiting-carts-withheld-other-sku.md)
 - [Two bundles per customer behind a unit in doubt kept all stock of their other SKU](bugs/commit/yielding-bundles-kept-other-sku.md)
 
 ### bugs/network
@@ -394,15 +412,21 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### bugs/overload
 
 - [A node only accepted and evicted connections, which took its storage's descriptors (N141, U23)](bugs/overload/accept-livelock.md)
+- [The backlog of a 2 s stall was shed (U48)](bugs/overload/backlog-of-stall-was-shed.md)
+- [Cancelled purchase-limit counts blocked expiries and the feed (N146)](bugs/overload/cancelled-counts-blocked-reads.md)
 - [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
 - [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
 - [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
 - [After a stall, a node with TLS completed no handshake (N139)](bugs/overload/handshakes-for-departed-clients.md)
+- [A burst of large holds' expiries stopped all checkouts (N142)](bugs/overload/large-expiries-stopped-checkouts.md)
+- [Pages of large orders delayed checkouts by seconds (N147)](bugs/overload/large-pages-delayed-checkouts.md)
+- [A mass refund of large orders stopped all checkouts (N143)](bugs/overload/large-refunds-stopped-checkouts.md)
 - [A lost request waited for its timer after its leader had returned](bugs/overload/late-resend-after-short-cut.md)
 - [With a round trip over 1 s, every copy of a request expired](bugs/overload/long-round-trip-expired-every-copy.md)
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [Answers to probes, or a slow link, shed checkouts (N145, U53)](bugs/overload/probes-counted-as-late-writes.md)
 - [After a stall, the plain-HTTP proxy answered almost nothing (N140)](bugs/overload/proxy-collapse-after-stall.md)
 - [One failover stopped all checkouts through `haproxy --certificate` (N138)](bugs/overload/proxy-tls-collapse.md)
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
@@ -411,7 +435,9 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
 - [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
+- [Three load tests held only at some seeds](bugs/overload/starved-leader-detected-overload-late.md)
 - [Requests without an answer for two minutes](bugs/overload/unanswered-on-starved-cores.md)
+- [One waiting item gave 701 other items of a large batch 503](bugs/overload/waiting-item-failed-large-batch.md)
 
 ### bugs/recovery
 
@@ -435,6 +461,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Declined checkouts of the first release held their accounts](bugs/recovery/format-1-prepares-after-rollback.md)
 - [A full disk lost its mark at the second change of the run directory](bugs/recovery/full-disk-lost-previous-mark.md) (superseded)
 - [A full disk loses its mark if its log header is written before `mark-path`](bugs/recovery/header-before-mark-path-lost-mark.md) (superseded)
+- [A `bootstrap` or `restore` that is killed as it consumes its permit needs `--confirm-disks`](bugs/recovery/killed-bootstrap-loses-permit.md)
 - [The late member of a consistent copy stayed out](bugs/recovery/late-member-of-copy-stayed-out.md) (superseded)
 - [A late `trust-disk` ignored slow members](bugs/recovery/late-trust-disk-ignored-slow-members.md) (superseded)
 - [N126: a repaired follower revealed an unwitnessed patch](bugs/recovery/later-row-skipped-witness.md)
@@ -453,6 +480,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A lost target is requested again too late](bugs/recovery/lost-target-after-stall.md)
 - [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
 - [With the default flags of `node`, old disks served after a restart (N123, U13)](bugs/recovery/marks-ignored-by-default.md)
+- [N132: three old disks per group, after a zone's outage, lost an order](bugs/recovery/old-disks-beside-stopped-members.md)
 - [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
 - [One mark proved the disks of two processes of a node (N125, U11)](bugs/recovery/one-mark-proved-two-processes.md)
 - [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md) (superseded)
@@ -462,6 +490,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Old order disks aborted an acknowledged charge](bugs/recovery/prepare-of-lost-leadership.md)
 - [Four empty disks counted as intact](bugs/recovery/prepared-empty-disks.md)
 - [A disk that was set aside during a change of run directory returned undetected](bugs/recovery/previous-mark-hid-later-lineage.md) (superseded)
+- [N124: a proven rollback cleared by itself](bugs/recovery/proven-rollback-cleared-itself.md)
 - [A reboot before a consistent copy was confirmed stopped the cluster](bugs/recovery/reboot-before-copy-was-confirmed.md) (superseded)
 - [A rebooted majority waited while the other two members had full disks](bugs/recovery/reboot-beside-full-disks.md)
 - [A reboot in a restore's first election left the group waiting for empty disks](bugs/recovery/reboot-in-first-election.md)
@@ -509,11 +538,20 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [A catch-up over slow links deposed its leader](bugs/replication/catch-up-deposed-slow-leader.md)
 - [A disk stall under load delayed a later failover by 12 s](bugs/replication/disk-stall-delayed-later-failover.md)
+- [After a zone had resumed, the next failover took 3 to 5 s](bugs/replication/outage-delayed-next-failover.md)
 - [A leader that reached one follower kept leading, and stopped all checkouts](bugs/replication/relayed-leader-kept-leading.md)
 - [A saturated leader was replaced during one long iteration](bugs/replication/saturated-leader-silence.md)
 - [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
 - [Saturation hides a slow leader (open)](bugs/replication/saturation-hid-slow-leader.md)
 - [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
+
+### bugs/security
+
+- [Commands sent the admin token to a retired machine (N134)](bugs/security/commands-sent-token-to-retired-key.md)
+- [An edit of one node's cluster.toml evicted other nodes for good (N133)](bugs/security/edited-file-evicted-members.md)
+- [A removed machine kept running, and a gateway forgot a replacement (N135)](bugs/security/removed-bound-machine-kept-running.md)
+- [A revoked token still worked (N137)](bugs/security/revoked-token-still-worked.md)
+- [haproxy and trust-bundle wrote files that trusted a retired key (N136)](bugs/security/trust-files-had-retired-keys.md)
 
 ### bugs/storage
 
@@ -565,9 +603,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`audit --shard` exited 0 after it had found a mismatch](bugs/tools/audit-shard-exit-status.md)
 - [`check` passed four more wrong responses](bugs/tools/check-missed-more-members.md)
 - [`check` passed wrong rows and a repeated feed](bugs/tools/check-missed-wrong-rows.md)
+- [Commands got 401 between rotate-token admin and its distribution (part of N175)](bugs/tools/commands-failed-during-rotation.md)
 - [Commands did not check which cluster answered](bugs/tools/commands-ignored-cluster-identity.md)
 - [A power failure undid a token's revocation](bugs/tools/configuration-lost-at-power-failure.md)
 - [`dev` never became ready after its data was removed](bugs/tools/dev-hung-after-data-removal.md) (superseded)
+- [From 350 ms away, commands silently used cluster.toml (N167)](bugs/tools/distant-commands-used-stale-topology.md)
 - [`import` read the stock's value as its count](bugs/tools/import-currency-heading-as-stock.md)
 - [`import` guessed the column of names, and ignored a column of currencies](bugs/tools/import-guessed-name-and-currency.md)
 - [`import` dropped the letters of a heading that is not UTF-8](bugs/tools/import-legacy-heading-lost-letters.md) (superseded)
@@ -578,6 +618,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A heading with another percent sign matched a price column's name](bugs/tools/import-ratio-sign-heading.md)
 - [`import --update` reverted an acknowledged change of a sale's limit (N106)](bugs/tools/import-reverted-sale-limit.md)
 - [`import --decimals 2` multiplied the prices under `Price ¢` by 100](bugs/tools/import-scaled-cents-heading.md)
+- [`import` failed over a slow uplink, and at a resize's cutovers](bugs/tools/import-slow-uplink-and-cutover.md)
 - [`import --update` stopped at a failover](bugs/tools/import-stopped-at-failover.md)
 - [A heading of symbols matched any other](bugs/tools/import-symbol-heading.md)
 - [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md) (superseded)
@@ -596,6 +637,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/topology
 
+- [Three alerts were silent during or after a resize (N164)](bugs/topology/alerts-ignored-resizes.md)
 - [Cursors were judged by a stale layout, or not by their history (N111, N122, N160)](bugs/topology/cursors-of-other-layouts.md)
 - [Restarts and `--can-stop` disagreed about who votes (N150, N153)](bugs/topology/definitions-of-voting.md)
 - [Five unmounted volumes formed a resize's new group again (N121)](bugs/topology/empty-disks-created-target.md)
@@ -605,5 +647,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
+- [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
+- [A node lost a SIGTERM that arrived just before its automatic restart](bugs/topology/restart-lost-sigterm.md)
 - [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
 - [A feed cursor in constant use got 410 at the end of the retention (N112)](bugs/topology/used-cursor-outlived-retention.md)

@@ -4,4 +4,4 @@
 - **Cause:** the page listed the state of every replica. A resize's new group starts on empty disks, whose wait has that advice, and a retired group ends without a leader. Only active groups had a name.
 - **Fix:** like `status`, the page reports the states of active groups only. A problem of any other group is still listed, now with its name.
 - **Test:** `TestGroupsThatDoNotServeDegradeNoNode`.
-- **Open:** the page's rates, and its other faults; see the [known issues](../../../docs/known-issues.md#status-page-rates).
+- **Open:** the page's rates, and its other faults.
