@@ -73,7 +73,7 @@ func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
 func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	t.Parallel()
 	var summary Summary
-	for seed := range uint64(4) { // About three seeds of four show it.
+	for seed := uint64(4); seed < 28; seed++ { // About one seed of four shows it.
 		c := Start(Options{Seed: seed, SharedCoreCount: 2, CoreCount: 1})
 		c.Run(3 * time.Second)
 		c.SetLoad(Load{Rate: 60_000, MaxAttemptCount: 6})

@@ -21,5 +21,15 @@ flapping follower remove a saturated leader's protection for good.
 
 **Cost.** For up to 1 s after an outage, a member that becomes saturated is excused only for its reported load.
 
-**Limit.** Serving the resumed nodes can really saturate a leader. With ten nodes on three busy cores, one had iterations of 50 ms and a log write of 320 ms when it was paused,
-and the node that had seen no outage allowed it 4.9 s. That is the documented timeout of a saturated leader. Deriving the allowed silence from the round trip alone, without the disk's delay, would about halve it; that is untried.
+## A second cause
+
+With that fix the case's second failover took 0.26 to 0.47 s, but its third still took 1.8 to 4.6 s in five runs, two of them with the first version. Serving the resumed nodes had really saturated the leader for a moment: it had iterations of 50 ms
+and a log write of 320 ms when it was paused. The node that had seen no outage allowed it four times that latency as silence, 4.9 s in all, although probes wait for no disk.
+
+**Fix.** The extra silence is at most twice the load allowance, which measures the iterations. At the largest allowance that is the former bound of 4 s.
+
+**Test.** `TestSlowLogOfBrieflySaturatedLeaderDoesNotMultiplyItsTimeout` (3.05 s before). The case then passed six runs of six. Of their 18 failovers, 16 took 0.18 to 0.38 s, and the others 0.56 and 0.98 s.
+The host's load varied between 30 and 140 on these runs and the earlier ones.
+
+**Cost.** A moderately saturated leader whose next iteration is over 24 times its longest recent one is replaced. The one-core, two-core and shared-core cases of `TestSaturationDoesNotKeepReplacingLeaders` passed with seeds 1 to 12.
+[A slow leader on saturated cores](saturation-hid-slow-leader.md) is now replaced in most seeds, so that expected failure searches more of them.

@@ -29,6 +29,8 @@ On an idle machine with 32 vCPUs, `slow/cpu-payment` waited 123 to 135 ms with t
 **Partly fixed** by [placement by load](../../decisions/replication/leader-placement.md#placement-by-load): a saturated leader gives its groups to members that have room, whatever made it slow.
 In the simulator, a leader six times slower with 2 MiB/s leads nothing after 5 s. On shared cores no member has room, so the bug remains there.
 
+[Bounding the allowed silence by the iterations](outage-delayed-next-failover.md) made it rarer there: the leader stays in 4 of 18 seeds, against about three of four.
+
 **Left to try.** Comparing the kernel's send queues and round trips, which a node's own load does not lengthen.
 
 **Test.** `TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected`, an expected failure.

@@ -8,6 +8,8 @@ Each creates network and mount namespaces, and needs `ip`, and some need `openss
 
 ## Finds
 
+The table describes 67b5aa4f. Each find has its fix in `journal/bugs/`. That of the key rotation corrects the procedure, so its script, which follows the former one, still exits with 1.
+
 "Runs" counts those that showed the bug, with the trigger and in the control.
 
 | Script | What happens | Cause | Runs |

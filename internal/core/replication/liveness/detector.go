@@ -31,6 +31,7 @@ const (
 	// Above maxBoundedAllowance, its iterations are longer than a tick, and can grow without bound.
 	maxBoundedAllowance = loadGain * TickInterval
 	// iterationGrowthFactor is how much longer than its last latency a saturated member may be silent while its backlog grows.
+	// Its iterations limit that too, because probes wait for no disk and no queue of requests.
 	iterationGrowthFactor = 4
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0. Silence reaches it in 200 ms.
 	suspicionEvidence = 300 * time.Millisecond
@@ -158,7 +159,7 @@ func (d *Detector) updateLoadAllowance(member int) {
 	allowance := max(d.links[member].last.loadAllowance, d.monitor.load.allowance)
 	if l := &d.links[member]; allowance > saturationAllowance && !l.outage.distortsLatency(l.heardAt, allowance) {
 		latency := min(d.getLatency(member), maxAllowance)
-		allowance += latency + min(iterationGrowthFactor*latency, latencyFactor*maxAllowance) // The latency itself must not use up the allowed silence.
+		allowance += latency + min(iterationGrowthFactor*latency, latencyFactor*allowance) // The latency itself must not use up the allowed silence.
 	}
 	d.loadAllowances[member] = max(allowance, d.loadAllowances[member]-TickInterval/2)
 }

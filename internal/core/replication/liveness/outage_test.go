@@ -48,6 +48,21 @@ func TestLastProbeOfPausedMemberStaysDistorted(t *testing.T) {
 	}
 }
 
+// A leader that serves the members which catch up is briefly saturated, and its log writes are much longer than its iterations.
+func TestSlowLogOfBrieflySaturatedLeaderDoesNotMultiplyItsTimeout(t *testing.T) {
+	const loadAllowance, localDelay, maxDuration = 300 * time.Millisecond, 650 * time.Millisecond, 1200 * time.Millisecond
+	c := newTestCluster()
+	leader := c.nodes[1]
+	leader.health.IsLeading = true
+	c.runFor(time.Second)
+	leader.monitor.load.allowance, leader.applyStall = loadAllowance, localDelay
+	c.runFor(HeartbeatTicks * TickInterval)
+	leader.isPaused = true
+	if duration := time.Duration(c.countTicksUntilDegraded(1)) * TickInterval; duration > maxDuration {
+		t.Errorf("the paused leader is degraded after %v, expected at most %v", duration, maxDuration)
+	}
+}
+
 func TestLatencyOfLongIterationIsExcused(t *testing.T) {
 	const iteration = 200 * time.Millisecond
 	c := newTestCluster()
