@@ -202,6 +202,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
 - [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)

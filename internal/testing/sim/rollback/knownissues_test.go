@@ -83,3 +83,23 @@ func TestOldDisksBesideStoppedMembersLoseCheckoutAsExpected(t *testing.T) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, isLost, "the retry of an acknowledged checkout has created a second order")
 	})
 }
+
+// Each side lacks entries that the other knows, so neither can tell which one is old, and neither stores the mismatch.
+func TestMutualRollbackEndsWithSecondReturnAsExpected(t *testing.T) {
+	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+		common := s.CopyCluster()
+		s.ExecuteCheckouts("abandoned", 3)
+		s.RunFor(2 * time.Second)
+		abandoned := s.CopyCluster()
+		s.RestoreGroups(common...)
+		lost := s.AwaitOutcome(s.Send(s.NewCheckout("lost", 1)), schema.OK)
+		s.ClearFaultsAndWaitForRecovery()
+		s.RestoreGroups(abandoned[sim.OrderGroup], abandoned[sim.InventoryGroup])
+		s.RunUntil("a mismatch", func() bool { return describeRollback(s, sim.OrderGroup) != "" })
+		s.RestoreGroups(abandoned[sim.PaymentGroup])
+		retry := s.Send(s.NewCheckout("lost", 1))
+		s.RunFor(10 * time.Second)
+		isRepeated := retry.Answer != nil && s.AwaitOutcome(retry, schema.OK).Attempt != lost.Attempt
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isRepeated, "the key of order %s has committed again", lost.GetOrderID())
+	})
+}
