@@ -97,6 +97,8 @@ func TestMutualRollbackEndsWithSecondReturnAsExpected(t *testing.T) {
 		s.RestoreGroups(abandoned[sim.OrderGroup], abandoned[sim.InventoryGroup])
 		s.RunUntil("a mismatch", func() bool { return describeRollback(s, sim.OrderGroup) != "" })
 		s.RestoreGroups(abandoned[sim.PaymentGroup])
+		s.HealFaults()
+		s.RunFor(5 * time.Second)
 		retry := s.Send(s.NewCheckout("lost", 1))
 		s.RunFor(10 * time.Second)
 		isRepeated := retry.Answer != nil && s.AwaitOutcome(retry, schema.OK).Attempt != lost.Attempt
