@@ -57,6 +57,7 @@ type raftGroup struct {
 	set                            *replicaSet
 	transfer                       transfer
 	applyProgress                  applyProgress
+	logPin                         logPin
 	// state selects which of verification and detached is in use.
 	state        recovery.State
 	verification verification
@@ -316,6 +317,7 @@ func (g *raftGroup) tick() {
 	g.tickStoredCommit()
 	g.tickCatchUp()
 	g.tickApplyProgress()
+	g.tickLogPin()
 	if g.node != nil {
 		g.tickElection()
 		g.truncateLog()

@@ -122,6 +122,7 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 			g.startHistory(entry)
 		}
 		g.log.appendEntry(entry)
+		g.host.appendedBytes += len(entry.Data) + entryOverheadBytes
 	}
 	record.Entries, g.unidentifiedTerm = appendEntries(nil, m.Entries), 0
 	if len(m.Entries) > 0 {

@@ -58,6 +58,9 @@ type Host struct {
 	// writeTick is when the last write started.
 	writeTick      int
 	waitingForSync []syncWaiter
+	// appendedBytes sums all groups' new entries. rewriteSequence is the last write of tickLogPin.
+	appendedBytes   int
+	rewriteSequence uint64
 }
 
 // syncWaiter is what a group does once the write with a sequence number is durable.

@@ -24,6 +24,8 @@ type observedStore struct {
 	isScanning bool
 	// isCold makes reads wait for the disk, and hasBadBlocks makes some fail.
 	isCold, hasBadBlocks bool
+	// IsSaveBlocked keeps checkpoints from completing.
+	IsSaveBlocked bool
 	// LostRow, unless its Key is nil, is unreadable for StartRead.
 	LostRow LostRow
 	// ScannedRowCounts covers the scans of StartRead.
@@ -150,7 +152,7 @@ func (s *observedStore) scheduleCompletion(saveCount int) {
 	p.Schedule(p.DrawDuration(DrawElement(p.Random, 5*time.Millisecond, 100*time.Millisecond)), func() {
 		switch {
 		case !p.isRunning() || saveCount != s.saveCount:
-		case p.Disk.isFull:
+		case p.Disk.isFull || s.IsSaveBlocked:
 			s.scheduleCompletion(saveCount)
 		default:
 			s.finishSaving()
@@ -172,3 +174,6 @@ func (s *observedStore) InstallSnapshot(snapshot state.Snapshot) {
 	s.computeHash()
 	s.process.Counters["installed snapshots"]++
 }
+
+// EraseStore empties one store of a stopped node.
+func (n *Node) EraseStore(group layout.GroupID) { n.Disk.replaceStore(group, nil) }

@@ -236,4 +236,4 @@ func (h *changeHistory) check() {
 }
 
 // EraseMetadataStore takes a stopped member of the metadata group.
-func (n *Node) EraseMetadataStore() { n.Disk.replaceStore(n.Layout.Metadata.ID, nil) }
+func (n *Node) EraseMetadataStore() { n.EraseStore(n.Layout.Metadata.ID) }
