@@ -63,6 +63,8 @@ func (p *expiryPage) readReleases(view orders.View, positions []holds.Position) 
 			hold := schema.NewHoldView(&record, &request)
 			release := hold.NewRelease()
 			buffer = release.Append(buffer[:0])
+			_, customer, _ := schema.PeekKey(buffer) // The next read invalidates hold.Customer.
+			holds.ProbeCustomer(view.Reader, customer)
 			p.releases, size = append(p.releases, append([]byte(nil), buffer...)), size+len(buffer)
 			p.firstActiveTime = min(p.firstActiveTime, position.ExpiresAt)
 		})

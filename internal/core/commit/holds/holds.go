@@ -74,6 +74,10 @@ func CountActive(reader state.Reader, customer []byte) (count int) {
 	return count
 }
 
+// ProbeCustomer reads the row that every replica needs to apply the end of a customer's hold. A leader calls it first, so
+// that a lost row fails only that read, instead of blocking the group in the middle of an entry.
+func ProbeCustomer(reader state.Reader, customer []byte) { reader.Get(state.CustomerHolds, customer) }
+
 // Store is the part of state.Store that a Writer uses.
 type Store interface {
 	Get(table state.Table, key []byte) (value []byte, isFound bool)
@@ -121,7 +125,11 @@ type Writer struct {
 func (w *Writer) Reset() { w.Unpaired, w.counts = nil, nil }
 
 // HasFewerActive returns true only if the customer has fewer than count active holds. It reads no row.
+// With lasting damage it returns false, so that the caller's read of the row does the job of ProbeCustomer.
 func (w *Writer) HasFewerActive(customerHash uint64, count int) bool {
+	if reporter, isReporter := w.Store.(state.RepairReporter); isReporter && reporter.IsRepairFailing() {
+		return false
+	}
 	bound, isKnown := w.counts.getBound(customerHash)
 	return isKnown && bound < count
 }

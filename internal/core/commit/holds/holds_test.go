@@ -112,3 +112,23 @@ func TestKeyKeepsItsPosition(t *testing.T) {
 		t.Errorf("got %+v, expected %+v", actual, expected)
 	}
 }
+
+type damagedStore struct {
+	deferringStore
+	isRepairFailing bool
+}
+
+func (s *damagedStore) IsRepairFailing() bool { return s.isRepairFailing }
+
+func TestCountsDoNotReplaceReadOfDamagedStore(t *testing.T) {
+	store := &damagedStore{deferringStore: deferringStore{MemoryStore: state.NewMemoryStore()}}
+	writer, hold := Writer{Store: store}, newHold(1, schema.HoldActive)
+	hash := writer.Hasher.HashName(hold.Customer)
+	writer.Write(hold, hash)
+	store.finishRead(true)
+	for _, store.isRepairFailing = range []bool{false, true} {
+		if hasFewer := writer.HasFewerActive(hash, 2); hasFewer == store.isRepairFailing {
+			t.Errorf("HasFewerActive is %t while IsRepairFailing is %t", hasFewer, store.isRepairFailing)
+		}
+	}
+}

@@ -72,7 +72,11 @@ func checkActiveHoldCount(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, St
 
 // findHold returns an encoded schema.HoldView.
 func findHold(view View, request *schema.Request) (subject []byte) {
-	return view.FindHold(schema.HoldID(request.Order))
+	subject = view.FindHold(schema.HoldID(request.Order))
+	if hold, err := schema.DecodeHoldView(subject); err == nil && hold.Status == schema.HoldActive {
+		holds.ProbeCustomer(view, hold.Customer)
+	}
+	return subject
 }
 
 func resolveRelease(request *schema.Request, subject []byte) {
