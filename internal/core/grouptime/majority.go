@@ -47,7 +47,7 @@ type MajorityClock struct {
 
 	// The last reading has set the remaining fields, in microseconds. The local monotonic clock advances the offsets.
 	offset, upperOffset int64
-	// confirmedTime depends on no single monotonic clock. A majority had been heard by the uptime confirmedAt.
+	// confirmedTime depends on no single monotonic clock. A majority's readings were sent after the uptime confirmedAt.
 	confirmedTime, confirmedAt int64
 	isKnown, isAmbiguous       bool
 }
@@ -82,10 +82,13 @@ func (c *MajorityClock) ConfirmTime(timestamp int64) int64 {
 func (c *MajorityClock) IsAmbiguous() bool { return c.isAmbiguous }
 
 // IsAccurate is false while GetTime may be far behind the group's time.
-func (c *MajorityClock) IsAccurate(now time.Time) bool {
+func (c *MajorityClock) IsAccurate(now time.Time) bool { return c.IsRecent(now) && !c.isAmbiguous }
+
+// IsRecent is false while the readings are so old that MaxLead can hold GetTime back. The next Flush then asks for newer ones.
+func (c *MajorityClock) IsRecent(now time.Time) bool {
 	isRecent := c.getUptime(now)-c.confirmedAt < MaxLead.Microseconds()
 	c.needsConfirmation = c.needsConfirmation || !isRecent
-	return isRecent && !c.isAmbiguous
+	return isRecent
 }
 
 // isBehind reports whether the round trips that have ended after since prove a majority to be before timestamp.
@@ -175,7 +178,7 @@ func (c *MajorityClock) update(now time.Time) {
 	if ownIndex := c.group.FindMember(c.outbox.Self.Node); ownIndex >= 0 {
 		c.addReading(local, &c.members[ownIndex], &reading{unixTime: now.UnixMicro(), sender: local, receiver: local})
 	}
-	var lowers, uppers, confirmedTimes, heardTimes memberValues
+	var lowers, uppers, confirmedTimes, sendTimes memberValues
 	addMember := func(m *memberClock) {
 		lowers.add(m.lower)
 		uppers.add(m.getUpperEstimate())
@@ -184,7 +187,7 @@ func (c *MajorityClock) update(now time.Time) {
 	for i := range c.members {
 		if m := &c.members[i]; m.readingCount > 0 {
 			addMember(m)
-			heardTimes.add(m.heardAt)
+			sendTimes.add(m.unixTime - m.getUpperEstimate()) // heardAt would let a reading that was buffered look new.
 		}
 	}
 	if c.isKnown = lowers.count >= majority; !c.isKnown {
@@ -200,7 +203,7 @@ func (c *MajorityClock) update(now time.Time) {
 	}
 	lower, upper := lowers.getHighest(majority), uppers.getHighest(majority)
 	c.offset, c.upperOffset, c.isAmbiguous = lower, max(upper, agreed.upper), agreed.lower > upper+maxTimestampError.Microseconds()
-	c.confirmedTime, c.confirmedAt = confirmedTimes.getHighest(majority), heardTimes.getHighest(majority)
+	c.confirmedTime, c.confirmedAt = confirmedTimes.getHighest(majority), sendTimes.getHighest(majority)
 	if own := now.UnixMicro() - local.uptime; lower < own && own <= upper {
 		c.offset = own // The lower bound lags by the links' delay.
 	}

@@ -29,6 +29,9 @@ func (l *leader) proposeTime(timestamp int64) {
 	}
 }
 
+// CanIssueTimestamp implements scheduler.Host.
+func (l *leader) CanIssueTimestamp(now time.Time) bool { return l.clock.IsRecent(now) }
+
 // boundaryWait delays an attempt while the group's time may be on either side of a sale's start or end, or of a hold's expiry.
 type boundaryWait struct {
 	leader   *leader

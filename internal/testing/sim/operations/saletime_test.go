@@ -202,3 +202,22 @@ func TestSlowClockAmongThreeMembersCausesNoWrongAnswer(t *testing.T) {
 		sim.RequireEqual("whether the hold has its lifetime", s.AwaitOutcome(hold, schema.OK).CreatedAt > getTime(s, -time.Second), true)
 	})
 }
+
+// No member hears another during the outage, so the next leader starts with readings that are as old.
+func TestTimestampAfterOutageDoesNotPrecedeRequest(t *testing.T) {
+	runWithCorrectClocks(t, func(s *sim.Scenario) {
+		hold, members := s.AwaitHold(s.NewHold("hold", 1, 5)), s.ListMembers(sim.OrderGroup)
+		s.HoldMessages(func(m message.Message) bool {
+			messageType, _ := m.Open()
+			return messageType == message.ClockReading
+		})
+		s.CutLinks(members, members, 10*time.Second)
+		s.RunFor(10 * time.Second)
+		sentAt := getTime(s, 0)
+		checkout, deposit := s.Send(s.NewHoldCheckout("late", hold)), s.Send(s.NewKeyed(schema.Deposit, "deposit"))
+		s.RunFor(2 * time.Second) // The election ends before the readings arrive.
+		s.ReleaseMessages()
+		s.AwaitOutcome(checkout, schema.HoldNotActive)
+		sim.RequireEqual("whether created_at precedes the request", s.AwaitOutcome(deposit, schema.OK).CreatedAt < sentAt, false)
+	})
+}

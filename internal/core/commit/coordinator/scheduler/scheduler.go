@@ -29,6 +29,8 @@ const (
 type Host interface {
 	// AddAttempt passes a new attempt of t to twophase.Manager.Add.
 	AddAttempt(now time.Time, t *Transaction) *twophase.Attempt
+	// CanIssueTimestamp reports whether a new attempt would get a current timestamp.
+	CanIssueTimestamp(now time.Time) bool
 	// ConcludeAttempt calls ObserveConclusion, and concludes and advances a.
 	ConcludeAttempt(now time.Time, a *twophase.Attempt, code schema.Code)
 	// ExpireTransaction ends a Decided transaction that has no attempt, without an outcome.
@@ -84,6 +86,8 @@ func (s *Scheduler) Start(now time.Time, t *Transaction) {
 	case s.isBlocked(t):
 		t.state, s.blocked = Blocked, append(s.blocked, t)
 		t.ReleaseAdmission()
+	case !s.host.CanIssueTimestamp(now): // No other request could start either, so t keeps its admission.
+		t.state, s.blocked = Blocked, append(s.blocked, t)
 	default:
 		if unreachable := s.findUnreachable(now, t); unreachable != nil {
 			s.park(now, t, unreachable)

@@ -20,7 +20,7 @@ const (
 	BackingOff
 	// DelayedBehindDebit is the state of a credit while an earlier debit of its row is contended.
 	DelayedBehindDebit
-	// Blocked means that it waits for another attempt or a read of its customer.
+	// Blocked means that it waits for another attempt or a read of its customer, or for the members' clocks.
 	Blocked
 	// Parked means that a participant is unreachable.
 	Parked
