@@ -57,10 +57,13 @@ func (d *Directory) ListPoints() ([]Point, error) {
 func readPoint(path string) Point {
 	m, err := readManifest(path)
 	if err != nil {
-		return Point{ID: strings.TrimSuffix(filepath.Base(path), manifestSuffix), Err: err, path: path}
+		return Point{ID: getFileID(path), Err: err, path: path}
 	}
 	return Point{ID: m.ID, Manifest: m, path: path}
 }
+
+// getFileID returns the ID that a point has once its manifest is damaged. It differs from Manifest.ID only for legacyManifestName.
+func getFileID(path string) string { return strings.TrimSuffix(filepath.Base(path), manifestSuffix) }
 
 func (p Point) getSequence() uint64 {
 	if p.Manifest == nil {
@@ -123,6 +126,9 @@ func (d *Directory) AddPoint(m *Manifest) error {
 	}
 	for _, point := range points {
 		m.Sequence = max(m.Sequence, point.getSequence()+1)
+		if id := getFileID(point.path); id != point.ID && slices.Contains(m.IncludedIDs, point.ID) {
+			m.IncludedIDs = append(m.IncludedIDs, id)
+		}
 	}
 	content, err := encodeManifest(m)
 	if err != nil {

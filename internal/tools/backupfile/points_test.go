@@ -176,3 +176,22 @@ func TestItemsDecideWhetherChecksumsDisagree(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedLegacyManifestBlocksDefaultPointUnlessIncluded(t *testing.T) {
+	for _, isIncluded := range []bool{false, true} {
+		d := createDirectory(t)
+		id, legacyPath := addPoint(t, d, 1, nil), filepath.Join(d.path, legacyManifestName)
+		requireNoError(t, os.Rename(filepath.Join(d.path, pointDirectoryName, id+manifestSuffix), legacyPath))
+		var includedIDs []string
+		if isIncluded {
+			includedIDs = []string{id}
+		}
+		latest := addPoint(t, d, 2, nil, includedIDs...)
+		requireNoError(t, os.Truncate(legacyPath, 10))
+		if m, err := d.SelectPoint(""); !isIncluded {
+			requireErrorText(t, err, "damaged")
+		} else if err != nil || m.ID != latest {
+			t.Errorf("got the point %v and the error %v, expected %s", m, err, latest)
+		}
+	}
+}
