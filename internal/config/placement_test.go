@@ -181,3 +181,13 @@ func TestLargeClusterDedicatesSetsToInventoryAndSpreadsLeadersOverHosts(t *testi
 		t.Errorf("a host of 5 nodes leads %d groups; expected at most 2", count)
 	}
 }
+
+func TestOddOrderGroupCountUsesBothOfTwoSets(t *testing.T) {
+	for orderCount, expected := range map[int]int{1: 1, 3: 2, 5: 2} {
+		groups, err := placeGroups(buildTestTopology(10, 5, 1).Nodes, GroupCounts{OrderGroups: orderCount})
+		requireNoError(t, err)
+		if setCount := len(listSets(layout.New(groups, 0).ListGroups(layout.Order))); setCount != expected {
+			t.Errorf("%d order groups are on %d sets, expected %d", orderCount, setCount, expected)
+		}
+	}
+}

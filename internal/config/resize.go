@@ -19,6 +19,13 @@ func (c *Config) CountMembers(groups []*layout.Group) map[string]int {
 	return counts
 }
 
+// HasDefaultGroupCounts reports whether the active groups are as many as PlaceResizedGroups gives their nodes.
+func (c *Config) HasDefaultGroupCounts() bool {
+	nodeCounts := c.CountMembers(c.Layout.ListActiveGroups())
+	counts := GroupCounts{len(c.Layout.ListGroups(layout.Order)), len(c.Layout.ListGroups(layout.Inventory)), len(c.Layout.ListGroups(layout.Payment))}
+	return counts == getDefaultGroupCounts(nodeCounts[RoleOrder]/layout.ReplicaCount, nodeCounts[RolePayment]/layout.ReplicaCount, 0)
+}
+
 // listSets returns each replica set once, in the order of its first group.
 func listSets(groups []*layout.Group) (sets []replicaSet) {
 	for _, group := range groups {

@@ -74,8 +74,9 @@ func (c *Client) PlanResize(ctx context.Context, orderNodeCount, paymentNodeCoun
 	statuses := c.collectStatuses(ctx, c.Config.ListActiveNodes())
 	plan := &ResizePlan{OrderNodeCount: orderNodeCount, PaymentNodeCount: paymentNodeCount, IsRunning: topology.IsResizing()}
 	nodeCounts := map[string]int{config.RoleOrder: orderNodeCount, config.RolePayment: paymentNodeCount}
-	// A cancelled resize can leave the requested nodes with other groups than the default ones.
-	hasSize := maps.Equal(nodeCounts, c.Config.CountMembers(c.Config.Layout.ListActiveGroups())) && c.Config.Layout.FindCancelCause() == ""
+	// A cancelled resize can leave the requested nodes with the default number of groups on other sets.
+	hasSize := maps.Equal(nodeCounts, c.Config.CountMembers(c.Config.Layout.ListActiveGroups())) && c.Config.HasDefaultGroupCounts() &&
+		c.Config.Layout.FindCancelCause() == ""
 	if !plan.IsRunning && !hasSize {
 		var err error
 		plan.desired, err = c.Config.PlaceResizedGroups(nodeCounts, func(node config.Node) bool { return statuses[node.ID] != nil && statuses[node.ID].CanWriteLog() })
