@@ -202,6 +202,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
@@ -289,6 +290,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`backup` sent every retry to one silent node](bugs/backup/backup-retried-silent-node.md)
 - [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md) (superseded)
 - [`restore` reported a concurrent run as finished](bugs/backup/concurrent-restore-reported-finished.md)
+- [A damaged manifest of the third release blocked `restore` (N171)](bugs/backup/damaged-legacy-manifest-blocked-restore.md)
 - [A distant `backup` made writes fail](bugs/backup/distant-backup-failed-writes.md)
 - [After a resize, an incremental backup of an idle group repeated charges](bugs/backup/idle-export-repeated-charges.md)
 - [An interrupted `backup` held writes after it had exited](bugs/backup/interrupted-backup-held-writes.md)
@@ -354,6 +356,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A bulk creation counted its own rows as existing](bugs/commit/creation-counts-own-rows.md)
 - [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
+- [An authorization that the guide says to void can pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
 - [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
 - [A group's time stayed ahead of its corrected clocks (N104, U5)](bugs/commit/group-time-stayed-ahead.md)
@@ -374,6 +377,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One wrong clock could open a sale early or late (U6, U7)](bugs/commit/one-clock-moved-group-time.md)
 - [Carts over a limit in one inventory group held another group's last unit](bugs/commit/other-groups-limit-held-last-unit.md)
 - [A request with another cart kept a key's expired checkout running](bugs/commit/other-request-extended-checkout.md)
+- [After an outage, writes were backdated and an expired hold could be bought](bugs/commit/outage-backdated-writes.md)
 - [One customer's over-limit carts took the balance in turn](bugs/commit/over-limit-carts-held-balance.md)
 - [Over-limit carts kept the last unit reserved](bugs/commit/over-limit-carts-held-last-unit.md)
 - [One retried key kept all later parked transactions](bugs/commit/parked-transactions-never-expired.md)
@@ -556,11 +560,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/storage
 
+- [A blocked group kept the shared log until the disks were full (N156)](bugs/storage/blocked-group-pinned-log.md)
 - [A bad block behind an intact page cache was never repaired](bugs/storage/cached-bad-blocks.md)
 - [The page cache hid a bad manifest](bugs/storage/cached-bad-manifest.md)
 - [A replaced disk received three snapshots at once](bugs/storage/concurrent-snapshots.md)
 - [A corrupt last frame lost an acknowledged write](bugs/storage/corrupt-last-frame.md)
 - [A deleted store directory blocked its own repair](bugs/storage/deleted-store-directory.md)
+- [The expiry of a hold whose customer's row was lost stopped the order group (N155)](bugs/storage/end-of-hold-needed-lost-row.md)
 - [A new store reported damage after two interrupted starts](bugs/storage/first-manifests-false-damage.md)
 - [Client data that passed for a log frame](bugs/storage/forged-log-frames.md)
 - [A start on a full disk leaked descriptors](bugs/storage/full-disk-start-descriptor-leak.md)
@@ -572,6 +578,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One request for a lost row stopped its whole group](bugs/storage/lost-row-stopped-group.md)
 - [A damaged format 1 manifest migrated as an empty store](bugs/storage/migration-damaged-manifest.md)
 - [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
+- [Three effects of damaged rows that remain open (N154, N155)](bugs/storage/open-effects-of-lost-rows.md)
 - [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
 - [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
@@ -647,8 +654,10 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Gateways that shared a directory did not restart after a replacement](bugs/topology/gateway-shared-directory.md)
 - [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
+- [Two outages of the metadata group that remain open (N161)](bugs/topology/open-outages-of-metadata-group.md)
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
 - [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
+- [`resize` to the current size kept the groups of `init` (N174)](bugs/topology/resize-kept-group-counts.md)
 - [A node lost a SIGTERM that arrived just before its automatic restart](bugs/topology/restart-lost-sigterm.md)
 - [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
 - [A feed cursor in constant use got 410 at the end of the retention (N112)](bugs/topology/used-cursor-outlived-retention.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -36,6 +37,29 @@ func TestUsedAuthorizationPrecedesOtherDeclines(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUsedAuthorizationPrecedesDeclinesOfHold(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		payment := s.NewCardCheckout("", sim.AvailableLine).Cart.Payment
+		s.AwaitOutcome(s.Send(s.NewCardCheckout("first", sim.AvailableLine)), schema.OK)
+		hold := s.AwaitHold(s.NewHold("hold", 1, 600))
+		mismatched, late := s.NewHoldCheckout("mismatched", hold), s.NewHoldCheckout("late", hold)
+		mismatched.Cart.Lines, mismatched.Cart.Payment, late.Cart.Payment = []schema.Line{sim.ScarceLine}, payment, payment
+		s.AwaitOutcome(s.Send(mismatched), schema.AuthorizationUsed)
+		s.Execute(s.NewRelease(hold))
+		s.AwaitOutcome(s.Send(late), schema.AuthorizationUsed)
+	})
+}
+
+func TestDeclinedAuthorizationPaysForLaterCartAsExpected(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.CreateSoldOutSKU()
+		s.AwaitOutcome(s.Send(s.NewCardCheckout("first", sim.ScarceLine)), schema.OutOfStock)
+		later := s.NewCardCheckout("later", sim.AvailableLine)
+		record := sim.MustDecode(schema.DecodeRecord(s.Await(s.Send(later)).Body))
+		knownissue.ExpectFailure(t, knownissue.Deterministic, record.Code == schema.OK, "an order has an authorization that the storefront was told to void")
+	})
 }
 
 func TestCancelReportsUsedAuthorizationWithoutPaymentGroup(t *testing.T) {
