@@ -24,6 +24,9 @@ var templateText string
 // minRequestLimit keeps a limit that suits a few HTTP/2 connections from limiting their requests.
 const minRequestLimit = 4000
 
+// maxIdleUnsharedCount bounds a server's idle HTTP/1.1 connections. HAProxy does not close them when another server needs a descriptor.
+const maxIdleUnsharedCount = 32
+
 // Options configures the side of the proxy that clients connect to.
 type Options struct {
 	BindAddress string
@@ -116,15 +119,15 @@ func quoteArgument(text string) (string, error) {
 func describeNode(clusterConfig *config.Config, member config.Node, addressMethods string) (node, error) {
 	server := member.APIAddress + " init-addr " + addressMethods
 	// With only alpn, each request that arrives during a handshake would open a connection of its own.
-	shared := " proto h2"
+	shared, unshared := " proto h2", fmt.Sprint(" pool-max-conn ", maxIdleUnsharedCount)
 	trust, err := clusterConfig.LoadAPITrust(member)
 	if trust == nil || err != nil {
-		return node{member.Name, server + shared, server, clusterConfig.IsSpare(member)}, err
+		return node{member.Name, server + shared, server + unshared, clusterConfig.IsSpare(member)}, err
 	}
 	authorityFile, err := quoteArgument(cmp.Or(trust.AuthorityFile, "@system-ca"))
 	hostName, nameErr := quoteArgument(trust.HostName)
 	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s", authorityFile, hostName)
-	return node{member.Name, server + shared + " alpn h2", server, clusterConfig.IsSpare(member)}, cmp.Or(err, nameErr)
+	return node{member.Name, server + shared + " alpn h2", server + unshared, clusterConfig.IsSpare(member)}, cmp.Or(err, nameErr)
 }
 
 // Generate returns the configuration for a cluster. It refers to files in clusterConfig.Directory, and holds no secret.

@@ -41,14 +41,14 @@ func TestUnavailableGroupOccupiesStreams(t *testing.T) {
 	const streamCount = 100
 	var paths sync.Map
 	received := make(chan struct{}, streamCount)
-	p := startProxy(t, Options{}, func(_ http.ResponseWriter, r *http.Request) {
+	p := startProxyWithoutAttemptTimeouts(t, Options{}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Path, "unavailable") {
 			if _, isCopy := paths.LoadOrStore(r.URL.Path, true); !isCopy {
 				received <- struct{}{}
 			}
 			<-r.Context().Done()
 		}
-	})
+	}))
 	httpClient := newHTTP2Client(t)
 	readAccount := func(ctx context.Context, customer string) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address+"/v1/customers/"+customer+"/account", http.NoBody)
@@ -68,7 +68,7 @@ func TestUnavailableGroupOccupiesStreams(t *testing.T) {
 		requests.Go(func() { _ = readAccount(t.Context(), fmt.Sprint("unavailable-", i)) })
 		waitForSignal(t, received)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // The proxy keeps the others for over 10 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // The proxy keeps the others for 60 s.
 	defer cancel()
 	requireNoError(t, readAccount(ctx, "ann"))
 }

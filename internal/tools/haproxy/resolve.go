@@ -22,25 +22,27 @@ type Resolver interface {
 // listAddressMethods returns the argument of init-addr for each of members.
 //
 // HAProxy resolves a name only when it starts. If that fails, it uses the address that the name has now. A name that has none,
-// as that of a failed node may not, must not prevent the start. But if no name has one, a proxy that started could have no server for ever.
+// as that of a failed node may not, must not prevent the start. But if no member has one, a proxy that started could have no server for ever.
 func listAddressMethods(resolver Resolver, members []config.Node) []string {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	addresses := make([]netip.Addr, len(members))
+	hasLiteral := false
 	var lookups sync.WaitGroup
 	for i, member := range members {
 		host, _, _ := net.SplitHostPort(member.APIAddress)
-		if _, err := netip.ParseAddr(host); err == nil || resolver == nil {
-			continue
+		if _, err := netip.ParseAddr(host); err == nil {
+			hasLiteral = true
+		} else if resolver != nil {
+			lookups.Go(func() {
+				if found, _ := resolver.LookupNetIP(ctx, "ip", host); len(found) > 0 {
+					addresses[i] = found[0].Unmap().WithZone("")
+				}
+			})
 		}
-		lookups.Go(func() {
-			if found, _ := resolver.LookupNetIP(ctx, "ip", host); len(found) > 0 {
-				addresses[i] = found[0].Unmap().WithZone("")
-			}
-		})
 	}
 	lookups.Wait()
-	hasAddress, methods := slices.ContainsFunc(addresses, netip.Addr.IsValid), make([]string, len(members))
+	hasAddress, methods := hasLiteral || slices.ContainsFunc(addresses, netip.Addr.IsValid), make([]string, len(members))
 	for i, address := range addresses {
 		switch methods[i] = "libc"; {
 		case address.IsValid():

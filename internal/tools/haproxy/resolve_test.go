@@ -50,6 +50,18 @@ func TestProxyThatStartsDuringDNSOutageServes(t *testing.T) {
 	expectStatus(t, conn, http.StatusOK)
 }
 
+func TestProxyStartsWithIPAddressesAndOneUnresolvableName(t *testing.T) {
+	server := newNodeServer(t, func(http.ResponseWriter, *http.Request) {})
+	server.Start()
+	clusterConfig := createConfigWithNames(t, server.Listener.Addr().(*net.TCPAddr).Port)
+	for i := 1; i < len(clusterConfig.Nodes); i++ {
+		clusterConfig.Nodes[i].APIAddress = server.Listener.Addr().String()
+	}
+	conn := startEditedProxy(t, Options{Resolver: loopbackResolver(formatUnresolvableName(0))}, clusterConfig, strings.Clone).dial()
+	sendRequest(t, conn, checkoutTarget, keyHeader)
+	expectStatus(t, conn, http.StatusOK)
+}
+
 // A reload then leaves the old process running.
 func TestProxyWithoutAnyAddressDoesNotStart(t *testing.T) {
 	text, err := Generate(createConfigWithNames(t, 7100), Options{BindAddress: "127.0.0.1:7000", MaxConnectionCount: 100})

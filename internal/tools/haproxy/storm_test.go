@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -42,56 +43,105 @@ func writeProxyCertificate(t *testing.T) string {
 	return path
 }
 
-func TestHandshakeQueueIsShortOnlyWhileClientsTimeOut(t *testing.T) {
-	const pendingCount = 60
-	received := make(chan struct{}, 100)
-	p := startProxyWithoutAttemptTimeouts(t, Options{CertificateFile: writeProxyCertificate(t), MaxConnectionCount: 1000}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
+const pendingHandshakeCount = 60
+
+// handshakeFixture has a proxy that never forgets a client's timeout, so that its verdicts do not depend on the machine's load.
+type handshakeFixture struct {
+	*proxy
+	received chan struct{}
+}
+
+// newHandshakeFixture takes the time for which a connection counts as recent.
+func newHandshakeFixture(t *testing.T, recentPeriod string) *handshakeFixture {
+	f := &handshakeFixture{received: make(chan struct{}, 100)}
+	f.proxy = startProxyWithoutAttemptTimeouts(t, Options{CertificateFile: writeProxyCertificate(t), MaxConnectionCount: 1000}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Path, "stalled") {
-			received <- struct{}{}
+			f.received <- struct{}{}
 			<-r.Context().Done()
 		}
-	}))
-	dialTLS := func() (*tls.Conn, error) {
-		conn := tls.Client(p.dial(), &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has started the proxy.
-		return conn, conn.Handshake()
+	}), "client_left_at) le 2 ", "client_left_at) le 3600 ", "gpc0_rate(300ms)", "gpc0_rate("+recentPeriod+")")
+	return f
+}
+
+func (f *handshakeFixture) dialTLS() (*tls.Conn, error) {
+	socket, err := net.Dial("tcp", f.address) // A reset can precede its return.
+	if err != nil {
+		return nil, err
 	}
-	var pending []net.Conn
-	for range pendingCount {
-		pending = append(pending, p.dial())
+	f.t.Cleanup(func() { _ = socket.Close() })
+	conn := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has started the proxy.
+	return conn, errors.Join(socket.SetDeadline(time.Now().Add(time.Minute)), conn.Handshake())
+}
+
+func (f *handshakeFixture) requireHandshake() *tls.Conn {
+	f.t.Helper()
+	conn, err := f.dialTLS()
+	requireNoError(f.t, err)
+	return conn
+}
+
+func (f *handshakeFixture) openSilentConnections() (conns []net.Conn) {
+	for range pendingHandshakeCount {
+		conns = append(conns, f.dial())
 	}
+	return conns
+}
+
+func (f *handshakeFixture) abandonRequest(conn *tls.Conn) {
+	sendRequest(f.t, conn, "POST /v1/customers/stalled/checkouts", keyHeader)
+	waitForSignal(f.t, f.received)
+	requireNoError(f.t, errors.Join(conn.CloseWrite(), conn.NetConn().(*net.TCPConn).CloseWrite()))
+	expectStatus(f.t, conn, http.StatusServiceUnavailable)
+}
+
+// waitForIterations returns once the proxy has accepted or closed the earlier connections, of which it takes one per iteration.
+func (f *handshakeFixture) waitForIterations(conn *tls.Conn) {
+	for range pendingHandshakeCount {
+		sendRequest(f.t, conn, checkoutTarget, keyHeader)
+		expectStatus(f.t, conn, http.StatusOK)
+	}
+}
+
+// To the proxy, recent silent connections look like handshakes that wait for the CPU.
+func TestHandshakeQueueIsShortOnlyWhileClientsTimeOut(t *testing.T) {
+	f := newHandshakeFixture(t, "1h")
+	pending := f.openSilentConnections()
 	var established []*tls.Conn
-	for range pendingCount {
-		conn, err := dialTLS()
-		requireNoError(t, err)
-		established = append(established, conn)
+	for range pendingHandshakeCount {
+		established = append(established, f.requireHandshake())
 	}
-	abandonRequest := func() {
-		conn := established[len(established)-1]
-		established = established[:len(established)-1]
-		sendRequest(t, conn, "POST /v1/customers/stalled/checkouts", keyHeader)
-		waitForSignal(t, received)
-		requireNoError(t, errors.Join(conn.CloseWrite(), conn.NetConn().(*net.TCPConn).CloseWrite()))
-		expectStatus(t, conn, http.StatusServiceUnavailable)
+	pending = append(pending, f.openSilentConnections()...)
+	f.waitForIterations(established[0])
+	f.abandonRequest(established[1])
+	if _, err := f.dialTLS(); err == nil {
+		t.Fatalf("the proxy started a handshake behind %d others, although clients time out", pendingHandshakeCount)
 	}
-	// The proxy forgets a timeout after 2 s, which a busy machine can need for the dial.
-	for err := error(nil); err == nil; _, err = dialTLS() {
-		if len(established) == pendingCount-5 {
-			t.Fatalf("the proxy started a handshake behind %d others, although clients time out", pendingCount)
-		}
-		abandonRequest()
-	}
-	sendRequest(t, established[0], checkoutTarget, keyHeader)
-	expectStatus(t, established[0], http.StatusOK)
 	for _, conn := range pending {
 		requireNoError(t, conn.Close())
 	}
-	for range 5 {
-		abandonRequest()
-		if _, err := dialTLS(); err == nil {
-			return
-		}
+	f.waitForIterations(established[0])
+	if _, err := f.dialTLS(); err != nil {
+		t.Errorf("the proxy counts established or closed connections as handshakes: %v", err)
 	}
-	t.Error("the proxy counts established or closed connections as handshakes")
+}
+
+func TestSilentConnectionsBeforeFinishedHandshakeCauseNoReset(t *testing.T) {
+	f := newHandshakeFixture(t, "1h")
+	f.openSilentConnections()
+	f.abandonRequest(f.requireHandshake())
+	for range pendingHandshakeCount {
+		f.requireHandshake()
+	}
+}
+
+func TestOldSilentConnectionsCauseNoReset(t *testing.T) {
+	f := newHandshakeFixture(t, "300ms")
+	conn := f.requireHandshake()
+	f.openSilentConnections()
+	f.waitForIterations(conn)
+	f.abandonRequest(conn)
+	time.Sleep(700 * time.Millisecond) // A rate includes the previous period.
+	f.requireHandshake()
 }
 
 func TestAcceptQueueIsShorterThanConnectionLimit(t *testing.T) {
@@ -131,6 +181,42 @@ func TestCrowdedProxyReusesConnectionsToNodes(t *testing.T) {
 	defer mutex.Unlock()
 	if len(sourceAddresses) > requestCount/2 {
 		t.Errorf("%d requests used %d connections", requestCount, len(sourceAddresses))
+	}
+}
+
+// Idle connections have descriptors that the requests for other servers need.
+func TestBurstLeavesFewIdleConnectionsToNodes(t *testing.T) {
+	const requestCount, maxReusedCount = 450, 10 * maxIdleUnsharedCount
+	var sourceAddresses sync.Map
+	var reusedCount atomic.Int32
+	received, released := make(chan struct{}, requestCount), make(chan struct{}, requestCount)
+	p := startProxyWithoutAttemptTimeouts(t, Options{MaxConnectionCount: 1000}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
+		if _, isReused := sourceAddresses.LoadOrStore(r.RemoteAddr, true); isReused {
+			reusedCount.Add(1)
+		}
+		received <- struct{}{}
+		select {
+		case <-released:
+		case <-r.Context().Done():
+		}
+	}))
+	for range 2 {
+		var conns []net.Conn
+		for i := range requestCount {
+			conns = append(conns, p.dial())
+			sendRequest(t, conns[i], "GET /v1/events", keyHeader)
+			waitForSignal(t, received)
+		}
+		for range conns {
+			released <- struct{}{}
+		}
+		for _, conn := range conns {
+			expectStatus(t, conn, http.StatusOK)
+			requireNoError(t, conn.Close())
+		}
+	}
+	if count := reusedCount.Load(); count > maxReusedCount {
+		t.Errorf("%d connections to ten nodes stayed idle, expected at most %d", count, maxReusedCount)
 	}
 }
 

@@ -17,3 +17,5 @@ the cluster's network, there is no fallback: HAProxy refuses to start without ev
 **Cost.** The command waits up to 8 s for DNS. A fallback is stale once a node has moved and the file was not written again; TLS then still verifies the node.
 
 **Tests.** `TestProxyThatStartsDuringDNSOutageServes`, `TestProxyWithoutAnyAddressDoesNotStart`.
+
+**What the first fix missed.** It counted only resolved names as addresses, so nine IP addresses and one dead name kept HAProxy from starting. An independent tester (a model) found it. Test: `TestProxyStartsWithIPAddressesAndOneUnresolvableName`.

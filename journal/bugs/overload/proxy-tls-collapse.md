@@ -12,3 +12,9 @@
 **Cost.** A burst of over 96 connections can wait 1 s for a SYN's retransmission. While any client times out, a burst of others can get resets.
 
 **Test.** `TestHandshakeQueueIsShortOnlyWhileClientsTimeOut`.
+
+**What the first fix missed.** An independent tester (a model) opened 50 silent connections and abandoned a request every 2 s. An idle proxy then reset 20 of 20 new clients,
+because accepted minus established connections includes those that wait for their clients. HAProxy 2.6 has neither a handshake timeout nor a sample of its run queue, and `defer-accept` yields to one byte.
+The rule now uses the queue's order: a reset also needs 48 connections accepted after the newest that finished its handshake, and 48 accepted within 300 ms.
+A thread therefore accepts at least about 160 per second, which a very slow key could not sustain. A burst of 48 silent connections still causes resets for up to 600 ms while clients time out.
+The tests are `TestSilentConnectionsBeforeFinishedHandshakeCauseNoReset` and `TestOldSilentConnectionsCauseNoReset`. The first test had asserted the wrong reset, and now opens its burst last.
