@@ -78,6 +78,9 @@ func (l *listener) acceptConnections() {
 			socket, config := eventloop.NewSocket(accepted), l.server.settings.Load().serverTLS
 			state, isAbandoned := checkAbandonment(socket, config != nil)
 			controller.observeAccept(time.Now(), state.SendIdleTime, !isAbandoned)
+			if state.IsPeerClosed && !isAbandoned {
+				controller.observeClose(state.SendIdleTime)
+			}
 			if isAbandoned {
 				_ = socket.Close()
 			} else {

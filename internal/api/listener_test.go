@@ -76,6 +76,33 @@ func TestAcceptQueueIsShortOnlyWhileHandshakesAreSlow(t *testing.T) {
 	waitUntil(t, "the backlog is restored", func() bool { return f.getBacklog() == initialBacklog })
 }
 
+func TestBacklogShrinksOnlyOnceClientsLeave(t *testing.T) {
+	for _, c := range []struct {
+		delay                               time.Duration
+		abandonedPercent, halfClosedPercent int
+		shouldShrink                        bool
+	}{
+		{300 * time.Millisecond, 0, 0, false},
+		{300 * time.Millisecond, 1, 1, false},
+		{300 * time.Millisecond, 20, 0, true},
+		{300 * time.Millisecond, 0, 20, true},
+		{450 * time.Millisecond, 0, 0, true},
+	} {
+		controller, now := backlogController{backlog: maxBacklog}, time.Now()
+		for i := range 1000 {
+			now = now.Add(time.Millisecond)
+			controller.observeAccept(now, c.delay, i%100 >= c.abandonedPercent)
+			if 99-i%100 < c.halfClosedPercent {
+				controller.observeClose(c.delay)
+			}
+			controller.updateBacklog(now, false)
+		}
+		if hasShrunk := controller.backlog < maxBacklog; hasShrunk != c.shouldShrink {
+			t.Errorf("with %+v, the backlog is %d", c, controller.backlog)
+		}
+	}
+}
+
 // Clients arrive ten times as fast as they are served, and leave after 500 ms. The time is virtual.
 func TestBacklogKeepsAcceptDelayBelowClientTimeout(t *testing.T) {
 	const clientTimeout, kernelLimit = 500 * time.Millisecond, 4096

@@ -11,3 +11,7 @@
 **Cost.** Two `TCP_INFO` calls per connection. In a lasting overload of handshakes, a new connection waits for its SYN's retransmission.
 
 **Tests.** `TestHandshakeOfDepartedClientIsNotComputed`, `TestAcceptQueueIsShortOnlyWhileHandshakesAreSlow`, `TestBacklogKeepsAcceptDelayBelowClientTimeout`.
+
+**What the first fix missed.** It shortened the queue although no client left. With 400 closed-loop TLS clients on one core, an independent tester (a model) saw 8 to 11% of the requests take over 1 s, and none in the release.
+The first reduction now needs a tenth of a window's clients to have left, or a wait of 400 ms (`TestBacklogShrinksOnlyOnceClientsLeave`). A short queue hides timeouts, so it stays short until the overload ends.
+With only that change, the virtual-time test saw waits of 508 ms: timeouts emptied the queue, and the backlog doubled. It now doubles only after a window without them that ends below 50 ms.

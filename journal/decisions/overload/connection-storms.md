@@ -19,7 +19,8 @@ One node on two cores gets 15,000 checkouts/s.
 The wrong guess was that accepting and closing is cheap enough. It took 0.6 cores, the Loop got 0.5, and the kernel's queue still stayed full, so even the newest connection was old.
 Dropping only the departed cannot suffice either: the queue then settles at the clients' timeout.
 
-The listener reads each connection's wait from `TCP_INFO`. If none in 100 ms waited less than 50 ms, it calls `listen` with what it served in 50 ms, and otherwise doubles the backlog.
+The listener reads each connection's wait from `TCP_INFO`. If none in 100 ms waited less than 50 ms, it calls `listen` with what it served in 50 ms, and doubles the backlog once the wait is short again.
+The first reduction [also needs clients that leave](../../bugs/overload/handshakes-for-departed-clients.md), a rule that is newer than the figures here.
 A burst that the node absorbs still has the whole queue. In the storm the backlog was 16 to 104.
 
 ## HAProxy
@@ -41,6 +42,7 @@ Version 2.6 can neither change a backlog, nor see that a client has left before 
 
 Fixed rates recover a little sooner, but fit one machine: they are too high for a small proxy, and cap clients without keep-alive on a large one.
 The limit per thread scales. Its price is a reset where a rate would queue, so it applies only for 2 s after a client has abandoned a request. Clients that wait cause no storm, and get none.
+[Silent connections do not count](../../bugs/overload/proxy-tls-collapse.md), which is also newer than the figures.
 
 ## Results
 
