@@ -119,7 +119,7 @@ func (e *exchange) executeParts() {
 	for index, calls := range parts {
 		e.server.backend.Submit(e.worker.index, &gateway.Submission{
 			Calls: calls, Timeout: e.Timeout - time.Since(start), Parent: &e.Submission, IsUrgent: e.IsUrgent, FollowsBacklog: e.FollowsBacklog,
-			OnStart: e.OnStart, OnDone: func() { completed <- index },
+			OnStart: e.OnStart, ProbeClient: e.ProbeClient, OnDone: func() { completed <- index },
 		})
 		timeout := time.After((e.Timeout/2 - time.Since(start)) / time.Duration(max(len(parts)-1-index, 1)))
 		for awaited := awaitPart(timeout); awaited != index && awaited >= 0; {

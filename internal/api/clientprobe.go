@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/http1"
+	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 // A decline is stored only if its client still waits. The close of an HTTP/1.1 connection causes no event after a half-close, or
-// behind unread input. Such a client must therefore acknowledge a byte that follows the leader's query.
+// behind unread input. Such a client must therefore acknowledge a byte that follows the leader's query. Unread input also hides an
+// HTTP/2 client's RST_STREAM, so that client must answer a PING.
 
 // probeClient is gateway.Submission.ProbeClient. The queries that precede a probe's byte share it.
 func (r *pendingRequest) probeClient() *gateway.ClientProbe {
@@ -17,11 +20,12 @@ func (r *pendingRequest) probeClient() *gateway.ClientProbe {
 	if !c.mayHideClose.Load() {
 		return nil
 	}
-	if probe := c.nextProbe.Load(); probe != nil {
-		return probe
-	}
 	probe := new(gateway.ClientProbe)
-	c.nextProbe.Store(probe) // Only the gateway of the connection's one request stores it.
+	for !c.nextProbe.CompareAndSwap(nil, probe) {
+		if shared := c.nextProbe.Load(); shared != nil {
+			return shared
+		}
+	}
 	c.worker.loop.Post(func() {
 		if c.probe == nil && c.startNextProbe() {
 			c.worker.probedConnections = append(c.worker.probedConnections, c)
@@ -30,20 +34,36 @@ func (r *pendingRequest) probeClient() *gateway.ClientProbe {
 	return probe
 }
 
-func (c *connection) setMayHideClose(mayHideClose bool) {
-	if _, isHTTP1 := c.session.(*http1.Session); isHTTP1 && c.mayHideClose.Load() != mayHideClose {
-		c.mayHideClose.Store(mayHideClose)
+// updateMayHideClose extends a pause until the input that has accumulated in it has been read.
+func (c *connection) updateMayHideClose(isInputStopped bool) {
+	if c.mayHideClose.Load() != isInputStopped && !c.isClosed && (isInputStopped || rawsocket.CountUnreadBytes(c.conn.GetDescriptor()) == 0) {
+		c.mayHideClose.Store(isInputStopped)
 	}
 }
 
 // startNextProbe reports whether a probe is now in progress.
 func (c *connection) startNextProbe() bool {
 	c.probe, c.probedAt = c.nextProbe.Swap(nil), c.worker.loop.Now()
-	if c.probe != nil && !c.session.(*http1.Session).RepeatProbe() {
+	if c.probe != nil && !c.sendProbe() {
 		c.probe.Finish(false)
 		c.probe = nil
 	}
 	return c.probe != nil
+}
+
+func (c *connection) sendProbe() (isSent bool) {
+	if session, isHTTP2 := c.session.(*http2.Session); isHTTP2 {
+		c.probeNumber = session.StartProbe()
+		return c.probeNumber != 0
+	}
+	return c.session.(*http1.Session).RepeatProbe()
+}
+
+func (c *connection) checkProbeAnswer() (isAnswered, isReset bool) {
+	if session, isHTTP2 := c.session.(*http2.Session); isHTTP2 {
+		return session.IsProbeAnswered(c.probeNumber), session.GetState().IsFinished
+	}
+	return c.checkDelivery()
 }
 
 // runClientProbes returns when it must run again, or zero.
@@ -54,11 +74,11 @@ func (w *worker) runClientProbes(now time.Time) (pollAt time.Time) {
 	if !now.Before(w.probesDueAt) {
 		w.probesDueAt = now.Add(acknowledgmentPollInterval + time.Duration(len(w.probedConnections))*checkIntervalPerWrite)
 		w.probedConnections = slices.DeleteFunc(w.probedConnections, func(c *connection) bool {
-			isDelivered, isReset := c.checkDelivery()
-			if !isDelivered && !isReset && now.Sub(c.probedAt) < gateway.DefaultTimeout {
+			isAnswered, isReset := c.checkProbeAnswer()
+			if !isAnswered && !isReset && now.Sub(c.probedAt) < gateway.DefaultTimeout {
 				return false
 			}
-			c.probe.Finish(isDelivered && !isReset)
+			c.probe.Finish(isAnswered && !isReset)
 			return !c.startNextProbe()
 		})
 	}

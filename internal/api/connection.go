@@ -54,9 +54,10 @@ type connection struct {
 	arrivals arrivalLog
 	// livenessCheckedAt is the start of the last probe that the client has answered for a delayedWrite.
 	livenessCheckedAt time.Time
-	// probe awaits the acknowledgment of the byte that was sent at probedAt.
-	probe    *gateway.ClientProbe
-	probedAt time.Time
+	// probe awaits the acknowledgment of the byte, or of the PING with probeNumber, that was sent at probedAt.
+	probe       *gateway.ClientProbe
+	probedAt    time.Time
+	probeNumber uint64
 	// steadySince is the end of the last stall: a time over maxUnprobedAge in which no input arrived, or none was read.
 	steadySince time.Time
 	// lastArrival is the earliest arrival of the last input.
@@ -179,7 +180,7 @@ func (c *connection) HandleEnd(err error) {
 		c.close()
 		return
 	}
-	c.setMayHideClose(true)
+	c.updateMayHideClose(true)
 	c.session.EndInput()
 	c.scheduleStateUpdate()
 }
@@ -223,7 +224,7 @@ func (c *connection) updateState(now time.Time) {
 	}
 	isPaused := c.isThrottled || state.IsInputFull || backlogSize > maxUnsentBytes
 	c.conn.SetReadPaused(isPaused)
-	c.setMayHideClose(isPaused || c.hasEnded)
+	c.updateMayHideClose(isPaused || c.hasEnded)
 	c.updateHeldBytes(state)
 }
 

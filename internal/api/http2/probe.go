@@ -16,14 +16,31 @@ func (st *stream) StartProbe() {
 	s.sentProbeNumber++
 	st.probeNumber = s.sentProbeNumber
 	if !st.isClosed {
-		s.flood.creditFrames(1)
-		s.sendFrame(pingFrame, 0, 0, binary.BigEndian.AppendUint64(nil, st.probeNumber))
+		s.sendProbe()
 	}
+}
+
+// StartProbe starts a probe for all streams, and returns its number. It returns 0 if the Session has finished.
+func (s *Session) StartProbe() uint64 {
+	if s.GetState().IsFinished {
+		return 0
+	}
+	s.sentProbeNumber++
+	s.sendProbe()
+	return s.sentProbeNumber
+}
+
+// IsProbeAnswered reports whether all frames that the client sent before it saw the probe have been received.
+func (s *Session) IsProbeAnswered(number uint64) bool { return s.answeredProbeNumber >= number }
+
+func (s *Session) sendProbe() {
+	s.flood.creditFrames(1)
+	s.sendFrame(pingFrame, 0, 0, binary.BigEndian.AppendUint64(nil, s.sentProbeNumber))
 }
 
 // GetProbeState implements protocol.Stream.
 func (st *stream) GetProbeState() protocol.ProbeState {
-	if st.session.answeredProbeNumber < st.probeNumber {
+	if !st.session.IsProbeAnswered(st.probeNumber) {
 		return protocol.ProbeAwaitsInput
 	}
 	return protocol.ProbeFinished

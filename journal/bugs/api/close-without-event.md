@@ -14,6 +14,11 @@ The bytes are those of `HTTP/1.1 `, and concurrent queries share one.
 **Cost.** Other connections pay nothing. On these, a decline takes a round trip to the client, and up to 40 ms for a delayed acknowledgment. A request has bytes for six to nine rounds of queries.
 After those it stores no decline and gets 503, which a half-closed batch with many consecutive declines can reach.
 
-**Not covered.** An HTTP/2 connection that is not read, because it is throttled or does not take its output, hides a reset stream in the same way.
+**What the first fix missed.** Another independent tester (a model) stored a late decline in two more ways.
 
-**Tests.** `TestCloseWithoutEventIsNotConfirmed`, `TestWaitQueryIsConfirmedOnlyByClientProbe`.
+- The parts of a batch of over 640 KiB did not inherit the probe.
+- An HTTP/2 connection that is not read, because it is throttled or does not take its output, hides an RST_STREAM. Its client must now answer a PING, which follows the reset. A decline there waits behind the connection's unread input.
+
+A connection also keeps needing probes after a pause, until its socket has no unread input.
+
+**Tests.** `TestCloseWithoutEventIsNotConfirmed`, `TestWaitQueryIsConfirmedOnlyByClientProbe`, `TestPartsOfLargeBatchProbeTheirClient`, `TestResetBehindPausedReadsIsNotConfirmed`.
