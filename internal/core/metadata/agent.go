@@ -85,9 +85,9 @@ type Agent struct {
 	hasRefusedCopy bool
 	// See revocation.go.
 	revokedTokens []string
-	// See retention.go.
+	// See retention.go. renewalTick is 0, or one more than the tick at which the process learned of the last renewal.
 	hasRetiredFeedRead bool
-	nextRenewalTick    uint64
+	renewalTick        uint64
 	// See deletion.go. deletionCheck is nil unless one is in progress.
 	deletableGroups []layout.GroupID
 	deletionCheck   *deletionCheck
@@ -225,6 +225,7 @@ func (a *Agent) adoptTopology(other *layout.Topology) {
 	if !other.HasSameGroups(a.Topology) {
 		a.contradictionTick = 0
 	}
+	a.observeRenewal(other)
 	a.setTopology(other)
 	a.compareWithSet()
 	a.setLayout(other.GetLayout(a.Layout))

@@ -10,32 +10,52 @@ import (
 // The retention of the retired groups starts again while a consumer reads the feed of one. All of them stay, since its cursor
 // continues in that group's successors. A later RetiredAt wins each merge, so it spreads like a cutover.
 
-// Each renewal changes every node's topology, so they are renewalsPerRetention per retention, and at most one per tick.
-const renewalsPerRetention = 16
+const (
+	// Each renewal changes every node's topology, so the whole cluster makes at most renewalsPerRetention per retention.
+	renewalsPerRetention = 16
+	// minRenewalInterval exceeds the five ticks after which all reports have the new stamp. The controller acts only on such reports.
+	minRenewalInterval = 8 * time.Second
+	// minRenewedRetention outlasts the next renewal. With a shorter retention, a renewal sets a RetiredAt in the future.
+	minRenewedRetention = minRenewalInterval + 4*tickInterval
+)
 
-// renewRetention runs at each tick. A read stays pending until a renewal has followed it.
+func isRetained(g layout.PlacedGroup) bool {
+	return g.State == layout.RetiredGroup && !g.RetiredAt.IsZero()
+}
+
+// observeRenewal precedes the adoption of next. The renewal of any node delays this one's, unless it was for another retention.
+func (a *Agent) observeRenewal(next *layout.Topology) {
+	isRenewed := func(g layout.PlacedGroup) bool {
+		return isRetained(g) && int(g.ID) < len(next.Groups) && next.Groups[g.ID].RetiredAt.After(g.RetiredAt)
+	}
+	if next.Settings.RetiredGroupRetention != a.Topology.Settings.RetiredGroupRetention {
+		a.renewalTick = 0
+	} else if slices.ContainsFunc(a.Topology.Groups, isRenewed) {
+		a.renewalTick = a.tickCount + 1
+	}
+}
+
+// renewRetention runs at each tick. A read stays pending until a renewal by this node has followed it.
 func (a *Agent) renewRetention(now time.Time) {
 	retention := a.Topology.Settings.RetiredGroupRetention
 	if !a.hasRetiredFeedRead || retention == 0 {
 		return
 	}
-	isRetained := func(g layout.PlacedGroup) bool { return g.State == layout.RetiredGroup && !g.RetiredAt.IsZero() }
 	if !slices.ContainsFunc(a.Topology.Groups, isRetained) { // The retention has yet to start, or has ended.
 		a.hasRetiredFeedRead = false
 		return
 	}
-	interval := retention / renewalsPerRetention
-	isDue := func(g layout.PlacedGroup) bool { return isRetained(g) && now.Sub(g.RetiredAt).Abs() >= interval }
-	if a.tickCount < a.nextRenewalTick || !slices.ContainsFunc(a.Topology.Groups, isDue) {
+	interval := max(retention/renewalsPerRetention, minRenewalInterval)
+	if a.renewalTick > 0 && a.tickCount < a.renewalTick+uint64(interval/tickInterval) {
 		return
 	}
-	renewed := a.Topology.Clone()
+	renewed, retiredAt := a.Topology.Clone(), now.UTC().Add(max(minRenewedRetention-retention, 0))
 	for i, g := range renewed.Groups {
 		if isRetained(g) { // The clock that has set it may be ahead of this one.
-			renewed.Groups[i].RetiredAt = slices.MaxFunc([]time.Time{now.UTC(), g.RetiredAt.Add(time.Millisecond)}, time.Time.Compare).Truncate(time.Millisecond)
+			renewed.Groups[i].RetiredAt = slices.MaxFunc([]time.Time{retiredAt, g.RetiredAt.Add(time.Millisecond)}, time.Time.Compare).Truncate(time.Millisecond)
 		}
 	}
-	a.hasRetiredFeedRead, a.nextRenewalTick = false, a.tickCount+convertToTicks(interval)
+	a.hasRetiredFeedRead = false
 	a.mergeTopology(renewed)
 	for _, member := range a.Layout.Metadata.Members {
 		if member != a.getSelf() {
@@ -46,5 +66,5 @@ func (a *Agent) renewRetention(now time.Time) {
 
 // isRetentionOver also counts the leader's ticks, so that a clock which was far ahead cannot keep g for good.
 func (o *observation) isRetentionOver(g *layout.PlacedGroup, retention time.Duration) bool {
-	return o.now.Sub(g.RetiredAt) >= retention || o.unchangedTicks >= convertToTicks(retention)
+	return retention == 0 || o.now.Sub(g.RetiredAt) >= retention || o.unchangedTicks >= convertToTicks(max(retention, minRenewedRetention))
 }

@@ -9,6 +9,13 @@ so no message is new. The leader also counts its own ticks, so a clock that was 
 
 Translating the position was rejected: a cursor names no event, and a successor would have to search all that it has imported. Moving `retired_at` into the future saves renewals, but then a lowered retention does not apply.
 
-**Test.** `TestRetentionLastsWhileRetiredFeedIsRead`.
+**What the first fix missed.** A second tester (a model) found that with a retention of 10 or 30 s, a lagging consumer blocked replacements, resizes and, after a change of the metadata leader, settings.
+Each renewal changes the stamp, they came every one or two ticks, and the controller acts only on reports with the current stamp, which take up to five ticks.
 
-**Cost.** A lagging consumer keeps the retired groups' disk space and nodes. `retired_group_retention=0s` overrides that.
+Renewals are now at least 8 s apart in the whole cluster. Each node counts ticks from the last renewal that it has seen, whoever made it, so different clocks do not add any.
+A renewal lasts at least 12 s, so that a shorter retention does not end between two. A stamp without `retired_at` was rejected: the previous release computes the same stamp, and only a different stamp spreads a renewal.
+Adding 12 s to every renewal failed the first test below, because the deletion came too late.
+
+**Tests.** `TestRetentionLastsWhileRetiredFeedIsRead` and `TestRetiredFeedReadsBlockNoReplacement`.
+
+**Cost.** With a retention under 12 s, groups whose feed was read stay for up to 21 s after the last read. A lagging consumer keeps the retired groups' disk space and nodes. `retired_group_retention=0s` overrides that.
