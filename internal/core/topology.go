@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/version"
@@ -48,10 +49,16 @@ func (e *Engine) getReplicaHistory(id layout.GroupID) (history metadata.ReplicaH
 	replica := e.Replicas[slices.IndexFunc(e.Replicas, func(r *replication.Replica) bool { return r.Group.ID == id })]
 	history.Committed, isKnown = replica.GetCommittedPoint()
 	history.MayHaveServed = true
-	isApplied := replica.GetAppliedIndex() >= history.Committed.Index
-	// A later entry can abort a freeze or activate a target, but nothing follows a retirement.
+	commands, isComplete := replica.ListUnappliedCommands(command.Reshard, replica.GetAppliedIndex(), history.Committed.Index)
 	summary := replica.GetMachine().(interface{ GetResharder() *reshard.Resharder }).GetResharder().GetSummary()
-	if summary != nil && (isApplied || summary.Phase == reshard.Retired) {
+	if summary == nil {
+		return history, isKnown
+	}
+	for _, encoded := range commands {
+		summary = summary.PredictApply(encoded)
+	}
+	// A later entry can abort a freeze or activate a target, but nothing follows a retirement.
+	if isComplete || summary.Phase == reshard.Retired {
 		history.CutoverID, history.MayHaveServed = summary.CutoverID, summary.HasAllRows
 	}
 	return history, isKnown

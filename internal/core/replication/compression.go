@@ -48,8 +48,7 @@ func (e *entryEncoder) takeCommands(data []byte) (commands []byte) {
 
 // decodeEntry returns entry with its commands as Data. A second call changes nothing.
 func (r *Replica) decodeEntry(entry raftlog.Entry) raftlog.Entry {
-	block, isCompressed := bytes.CutPrefix(entry.Data, compressedPrefix)
-	if !isCompressed {
+	if !bytes.HasPrefix(entry.Data, compressedPrefix) {
 		return entry
 	}
 	if r.proposer != nil {
@@ -58,10 +57,18 @@ func (r *Replica) decodeEntry(entry raftlog.Entry) raftlog.Entry {
 			return entry
 		}
 	}
-	commands, err := s2.Decode(nil, block)
+	commands, err := decompressCommands(entry.Data)
 	if err != nil {
 		panic(fmt.Sprintf("group %s: committed entry %d: %v", r.Group.Name, entry.Index, err))
 	}
 	entry.Data = commands
 	return entry
+}
+
+// decompressCommands returns data itself unless it is compressed.
+func decompressCommands(data []byte) ([]byte, error) {
+	if block, isCompressed := bytes.CutPrefix(data, compressedPrefix); isCompressed {
+		return s2.Decode(nil, block)
+	}
+	return data, nil
 }

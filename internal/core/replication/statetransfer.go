@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
@@ -27,11 +28,14 @@ type logHistory struct {
 	isDetached bool
 	// agreeingMembers are those that pass CheckMember.
 	agreeingMembers layout.MemberSet
+	// See unapplied.go.
+	unappliedEntries []*pb.Entry
 }
 
 // update reuses the memory of chain.
 func (h *logHistory) update(g *raftGroup) {
 	h.committed, h.last = g.getCommittedPoint(), g.log.getLast()
+	h.unappliedEntries = g.listUnappliedEntries(h.committed.Index)
 	h.isDetached, h.agreeingMembers = g.state == recovery.Detached, 0
 	for member := range g.peers {
 		if (g.peers[member].disk.isCompared || g.leaderID != raft.None) && !g.hasConflict(member) {

@@ -74,18 +74,6 @@ type Resharder struct {
 	summary         atomic.Pointer[Summary]
 }
 
-// Summary is the part of the applied state that decides whether a replica may be deleted.
-type Summary struct {
-	Phase      Phase
-	CutoverID  uint64
-	HasAllRows bool
-}
-
-// GetSummary returns nil or the current one, and the latter after a message.LayoutChanged. Any goroutine may call it.
-func (r *Resharder) GetSummary() *Summary { return r.summary.Load() }
-
-func (r *Resharder) publishSummary() { r.summary.Store(&Summary{r.phase, r.cutoverID, r.HasAllRows()}) }
-
 // LimitPages is the event by which a simulation divides a few rows into many pages.
 type LimitPages struct{ ItemCount int }
 

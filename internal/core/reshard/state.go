@@ -136,7 +136,8 @@ func (r *Resharder) ReadState(reader *codec.Reader) {
 	if r.Group.Step > 0 {
 		r.lineage = readLineage(reader)
 	}
-	if r.publishSummary(); len(r.encodedLayout) == 0 {
+	defer r.publishSummary()
+	if len(r.encodedLayout) == 0 {
 		return
 	}
 	if stored, err := r.layout.DecodeGroups(r.encodedLayout); err == nil {

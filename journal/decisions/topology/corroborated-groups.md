@@ -25,7 +25,7 @@ Commands had the same mistake. With one later disk beside a healthy cluster, `st
 Three later disks in one set do corroborate each other, so files must not depend on this rule alone. A node removes what its stored topology has as deleted. The Agent
 therefore stores a deleted group as retired, and keeps running its replica, until the current owners of its slots answer a confirmed read and either
 
-- the replica's own log has the freeze with the cutover's random ID, or
+- the replica's own log has the freeze with the cutover's random ID, among the applied entries or, in a recovering replica, the committed ones, or
 - their lineage has the replica's last committed entry, which covers a node that was down.
 
 The request is the one by which a backup proves an earlier point, so no message or file is new, and the previous release answers it.

@@ -111,3 +111,72 @@ func TestEmptyDisksDoNotCreateTargetAgain(t *testing.T) {
 }
 
 func isReshardMessage(m message.Message) bool { return sim.HasType(m, message.Reshard) }
+
+// A rebooted replica applies nothing until its peers have verified it, which those of a deleted group never do.
+func TestMemberThatRebootedAfterCutoverDeletesItsGroup(t *testing.T) {
+	for _, source := range []layout.GroupID{sim.InventoryGroup, sim.PaymentGroup} {
+		t.Run(fmt.Sprint("group ", source), func(t *testing.T) {
+			sim.RunResizeScript(t, func(s *sim.Scenario) {
+				s.CheckpointLogBytes, s.CheckpointInterval = 1<<30, time.Hour // A checkpoint would have the cutover.
+				for _, member := range s.ListMembers(source) {
+					member.StopProcess(false)
+					member.StartProcess()
+				}
+				s.ExecuteCheckouts("before", 2)
+				s.StartMove(source)
+				s.RunUntil("the cutover", func() bool { return !s.IsResizing() })
+				s.RunFor(2 * time.Second)
+				requireDeletionAfterReboot(s, source, func() { s.CommitSetting("retired_group_retention", "1s") })
+			})
+		})
+	}
+}
+
+func TestMemberThatRebootedBeforeCancellationDeletesItsTarget(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		s.CheckpointLogBytes, s.CheckpointInterval, s.Network.Intercept = 1<<30, time.Hour, isReshardMessage
+		target := s.StartMove(sim.PaymentGroup)
+		s.RunUntil("a leader of the target", func() bool { return s.HasLeader(target) })
+		s.RunFor(2 * time.Second)
+		requireDeletionAfterReboot(s, target, s.CancelResize)
+	})
+}
+
+// requireDeletionAfterReboot keeps one member of group down from before startDeletion until the others have deleted their replicas.
+func requireDeletionAfterReboot(s *sim.Scenario, group layout.GroupID, startDeletion func()) {
+	members := s.ListMembers(group)
+	members[4].StopProcess(true)
+	startDeletion()
+	s.RunUntil("the deletion", func() bool {
+		return !slices.ContainsFunc(members[:4], func(n *sim.Node) bool { return isHosting(n, group) })
+	})
+	members[4].StartProcess()
+	s.RunUntil("the deletion on the member that has rebooted", func() bool { return !isHosting(members[4], group) })
+}
+
+func TestRetiredFeedReadsBlockNoReplacement(t *testing.T) {
+	for _, retention := range []string{"2s", "15s"} {
+		t.Run(retention, func(t *testing.T) {
+			sim.RunResizeScript(t, func(s *sim.Scenario) {
+				s.ExecuteCheckouts("before", 2)
+				s.StartMove(sim.OrderGroup)
+				s.FinishResize()
+				readFeed := func() {
+					response := s.SubmitAt(s.Client, sim.OrderGroup, schema.Request{Operation: schema.ListEvents, Limit: 1})()
+					sim.RequireEqual("the code of a page of the retired group's feed", response.Code, schema.OK)
+					s.RunFor(300 * time.Millisecond)
+				}
+				readFeed()
+				s.CommitSetting("dead_node_timeout", "10s")
+				s.CommitSetting("retired_group_retention", retention)
+				s.ListMembers(sim.PaymentGroup)[0].StopProcess(true)
+				for deadline := s.Now + 40*time.Second; s.Now < deadline; {
+					readFeed()
+				}
+				sim.RequireEqual("the number of replacements", s.Counters["replacements"], 1)
+				s.RunFor(10 * time.Second)
+				s.AwaitDeletion()
+			})
+		})
+	}
+}
