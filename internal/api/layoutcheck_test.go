@@ -118,3 +118,21 @@ func TestHeadLimitStillCoversCursorOfReplacedGroups(t *testing.T) {
 		t.Errorf("the limit is %d bytes after a merge of three groups, expected at least the earlier %d", after, before)
 	}
 }
+
+func TestRetiredClusterRefusesFeedOfReplacedGroups(t *testing.T) {
+	f := newFixture(t, respondWithEmptyPage)
+	target := "GET /v1/events?limit=1&cursor=" + f.readNextCursor("GET /v1/events")
+	merged := f.mergeGroups(layout.Order, 1, version.Second)
+	for successorCode, expectedStatus := range map[schema.Code]int{schema.ClusterRetired: http.StatusServiceUnavailable, schema.Unavailable: http.StatusOK} {
+		f.backend.setResponder(func(group layout.GroupID, _ *schema.Request) schema.Response {
+			if group == merged.ID {
+				return schema.Response{Code: successorCode}
+			}
+			var page schema.PageBuilder
+			page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Owner: []byte("ann")}).Append(nil), nil))
+			return schema.Response{Body: page.Finish([]byte{7, 0, 2}, true)}
+		})
+		response := f.send(target, "").expectResponse(expectedStatus)
+		expectEqual(t, "whether the connection closes", successorCode == schema.ClusterRetired, response.Close)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/storage/nodefile"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
 // errRestart ends a process whose successor runs other groups: those of a member that this spare replaces, or of a resize.
@@ -60,6 +61,10 @@ func (n *node) removeDeletedStores() {
 	var err error
 	for _, id := range n.layout.ListDeletedGroups() {
 		err = errors.Join(err, n.directory.RemoveStore(n.layout.Groups[id].Name))
+	}
+	// A node with groups overwrites their records in time.
+	if deleted := n.layout.ListDeletedGroups(); len(deleted) > 0 && len(n.layout.ListHostedGroups(n.self.ID)) == 0 {
+		err = errors.Join(err, wal.EraseDeletedGroups(wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, DeletedGroups: deleted}))
 	}
 	// A freed node can later replace a member, whose settings differ.
 	if n.config.IsSpare(n.self) && n.config.GetTopology().Epoch > 0 {

@@ -44,15 +44,8 @@ type recovery struct {
 // Open recovers each group's last consecutive entries. Unless the mark proves that no acknowledged write is missing, it
 // durably starts a new incarnation in which every group is unverified. Corruption is not an error; see GetDamage.
 func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
-	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
-	if options.Random == nil {
-		options.Random = rand.Reader
-	}
-	l := &Log{options: options, groupIndexes: map[layout.GroupID]int{}}
-	r := recovery{Log: l, unreadableEnds: map[string]int{}}
-	for _, group := range options.Groups {
-		r.addGroup(group)
-	}
+	r := newRecovery(options)
+	l := r.Log
 	if err := r.recoverLog(); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.Close())
 	}
@@ -61,6 +54,19 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 		logs[group.Group] = raftlog.GroupLog{State: group.State, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
 	}
 	return l, logs, nil
+}
+
+func newRecovery(options Options) *recovery {
+	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
+	if options.Random == nil {
+		options.Random = rand.Reader
+	}
+	l := &Log{options: options, groupIndexes: map[layout.GroupID]int{}}
+	r := &recovery{Log: l, unreadableEnds: map[string]int{}}
+	for _, group := range options.Groups {
+		r.addGroup(group)
+	}
+	return r
 }
 
 func (r *recovery) addGroup(group layout.GroupID) {
