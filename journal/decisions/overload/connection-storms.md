@@ -74,3 +74,9 @@ since they yield to a Loop only while it has unread sockets. With two cores inst
 | Proxy with TLS, 7,000/s | 1.23, 1.77, 1.51 | 1.25, 1.55, 1.51 |
 
 Clients without keep-alive still get 4,000 plain or 1,200 TLS connections per second through three cores, the rates that were tried.
+
+## After the review's fixes
+
+One run each, at a load average of about 60. From 10 s after the last pause on, all checkouts were timely: at a plain node, at a TLS node, and through the proxy with RSA 2048 at 6,000/s.
+The plain node needed 1, 1 and 3 s after its three pauses, the TLS node 1 s, and the proxy recovered during each pause.
+At a load average of 130, with other work on its cores, the proxy alternated between timely and late periods with either rule. The old rule's run had 62%, and two runs of the new one missed 95% already before the pause, so they decide nothing.

@@ -2,7 +2,7 @@
 
 The reviewer is a model that wrote none of the code. It compared 36d52c5e with the release 67b5aa4f, on real processes and HAProxy 2.6, for about 20 minutes.
 The commits are 50793d67, 43bbe9c8, 0514437d, c2bf9420 and d8dea137. The machine had 32 vCPUs and a load average of 40 to 130, so only large differences in time mean anything.
-No find loses data. The scripts are in `e2e/cases`, and each passed once with `--control`.
+No find loses data, and each has since been fixed. The scripts are in `e2e/cases`, and each passed once with `--control`.
 
 ## Regressions
 
