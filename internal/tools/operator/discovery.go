@@ -27,24 +27,13 @@ const (
 // if no node knows better, because commands must also work on a cluster that is down; see DescribeAssumption.
 func (c *Client) FollowTopology(ctx context.Context) (_ *Client, err error) {
 	followed, sources := *c, c.selectTopologySources()
-	var answers []topologyAnswer
-	// A source may be retired without this directory knowing, so the admin token is only for the nodes of the release 67b5aa4f.
-	for i, token := range slices.Concat(config.DeriveTopologyTokens(c.adminTokens), c.adminTokens) {
-		answers = c.collectAnswers(ctx, sources, token)
-		if followed.discoveryError = findDiscoveryError(answers); followed.discoveryError == nil {
-			accepted := i % len(c.adminTokens)
-			followed.adminTokens = slices.Concat(c.adminTokens[accepted:], c.adminTokens[:accepted])
-		}
-		if !isUnauthorized(followed.discoveryError) {
-			break
-		}
-	}
+	answers, accepted := c.collectAnswersByAnyToken(ctx, sources)
+	followed.adminTokens, followed.discoveryError = slices.Concat(c.adminTokens[accepted:], c.adminTokens[:accepted]), findDiscoveryError(answers)
 	if topology := mergeAnswers(c.Config.GetTopology(), answers); topology != nil {
 		if followed.Config, err = c.Config.ApplyTopology(topology); err != nil {
 			return nil, err
 		}
-		answerCount := len(slices.DeleteFunc(answers, func(answer topologyAnswer) bool { return !answer.isCommitted() }))
-		c.retirements.recordTopology(topology, 2*answerCount > max(len(sources), layout.ReplicaCount))
+		c.retirements.recordTopology(topology, hasMajorityOfMembers(followed.Config, sources, answers))
 	}
 	return &followed, nil
 }
@@ -62,6 +51,7 @@ func (c *Client) DescribeAssumption() string {
 }
 
 type topologyAnswer struct {
+	source config.Node
 	// topology is nil after an error.
 	topology       *layout.Topology
 	isCorroborated bool
@@ -69,6 +59,51 @@ type topologyAnswer struct {
 }
 
 func (a topologyAnswer) isCommitted() bool { return a.topology != nil && a.topology.Epoch > 0 }
+
+// collectAnswersByAnyToken offers the next token to the sources that have refused one, until it has enough answers. It also
+// returns the index of the admin token that most sources have accepted.
+func (c *Client) collectAnswersByAnyToken(ctx context.Context, sources []config.Node) (answers []topologyAnswer, tokenIndex int) {
+	maxAcceptedCount := 0
+	// A source may be retired without this directory knowing, so the admin token is only for the nodes of the release 67b5aa4f.
+	for i, token := range slices.Concat(config.DeriveTopologyTokens(c.adminTokens), c.adminTokens) {
+		latest := c.collectAnswers(ctx, sources, token)
+		answers = append(answers, latest...)
+		var retired config.RetiredKeys
+		if topology := mergeAnswers(c.Config.GetTopology(), answers); topology != nil {
+			retired = config.ListRetiredKeys(topology)
+		}
+		sources = nil
+		acceptedCount := 0
+		for _, answer := range latest {
+			if answer.err == nil {
+				acceptedCount++
+			} else if isUnauthorized(answer.err) && !retired.HasRetiredMachine(answer.source.Name) {
+				sources = append(sources, answer.source)
+			}
+		}
+		if acceptedCount > maxAcceptedCount {
+			maxAcceptedCount, tokenIndex = acceptedCount, i%len(c.adminTokens)
+		}
+		if len(sources) == 0 || c.hasEnoughAnswers(answers) {
+			break
+		}
+	}
+	return answers, tokenIndex
+}
+
+// hasMajorityOfMembers ignores the spares, which may be stopped in any number.
+func hasMajorityOfMembers(live *config.Config, sources []config.Node, answers []topologyAnswer) bool {
+	sourceCount, answerCount := 0, 0
+	for _, member := range slices.DeleteFunc(live.ListActiveNodes(), live.IsSpare) {
+		if slices.ContainsFunc(sources, func(source config.Node) bool { return source.Name == member.Name }) {
+			sourceCount++
+		}
+		if slices.ContainsFunc(answers, func(answer topologyAnswer) bool { return answer.source.Name == member.Name && answer.isCommitted() }) {
+			answerCount++
+		}
+	}
+	return 2*answerCount > max(sourceCount, layout.ReplicaCount)
+}
 
 func (c *Client) collectAnswers(ctx context.Context, sources []config.Node, token string) (answers []topologyAnswer) {
 	ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
@@ -97,8 +132,9 @@ func (c *Client) requestTopology(ctx context.Context, node config.Node, token st
 		answer.topology, answer.isCorroborated, err = layout.DecodeCopy(body)
 	}
 	if err != nil {
-		return topologyAnswer{err: fmt.Errorf("%s: %w", node.Name, err)}
+		return topologyAnswer{source: node, err: fmt.Errorf("%s: %w", node.Name, err)}
 	}
+	answer.source = node
 	return answer
 }
 

@@ -28,8 +28,11 @@ type fakeCluster struct {
 	// answeringCount servers answer after delay, and the others with 503.
 	answeringCount int
 	delay          time.Duration
+	// isUpgrading makes the machine 0 the only one that accepts a topology token, and gives it the initial topology.
+	isUpgrading bool
 	// retiredTokens are those that the retired machine has received.
-	retiredTokens []string
+	retiredTokens     []string
+	isRetiredRefusing bool
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -70,8 +73,14 @@ func (f *fakeCluster) serveRequest(index int, w http.ResponseWriter, r *http.Req
 	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	f.mutex.Lock()
 	topology, isAccepted, isAnswering, delay := f.topology, slices.Contains(f.acceptedTokens, token), index < f.answeringCount, f.delay
+	if f.isUpgrading && index == 0 {
+		topology = f.initial
+	} else if f.isUpgrading {
+		isAccepted = slices.Contains(f.loadAdminTokens(), token)
+	}
 	if index == retiredIndex {
 		topology, f.retiredTokens = f.initial, append(f.retiredTokens, token)
+		isAnswering, isAccepted = isAnswering || f.isRetiredRefusing, isAccepted && !f.isRetiredRefusing
 	}
 	f.mutex.Unlock()
 	time.Sleep(delay)
@@ -134,6 +143,35 @@ func TestOnlyMajorityOverrulesStoredRetirement(t *testing.T) {
 			t.Errorf("after %d answers without it, the retirements are %v with the error %v; expected node-4: %t", answeringCount, stored, err, expected)
 		}
 	}
+}
+
+func TestStoppedSparesDoNotCountAgainstMajority(t *testing.T) {
+	f := startFakeCluster(t)
+	f.newClient()
+	f.runLocked(func() { f.topology, f.answeringCount = f.initial, 6 }) // 5 of the 9 other members answer, and the spare does not.
+	f.newClient()
+	if stored, err := f.config.LoadRetiredKeys(); err != nil || stored.HasRetiredMachine("node-4") {
+		t.Errorf("the retirements are %v with the error %v, expected none", stored, err)
+	}
+}
+
+func TestOutdatedUpgradedNodeDoesNotHideTopologyOfOthers(t *testing.T) {
+	f := startFakeCluster(t)
+	f.runLocked(func() { f.isUpgrading = true })
+	if epoch := f.newClient().Config.GetTopology().Epoch; epoch != 2 {
+		t.Errorf("the epoch is %d, expected 2", epoch)
+	}
+}
+
+func TestRefusalByRetiredMachineGetsNoAdminToken(t *testing.T) {
+	f := startFakeCluster(t)
+	f.runLocked(func() { f.answeringCount, f.isRetiredRefusing = 1, true })
+	f.newClient()
+	f.runLocked(func() {
+		if slices.Contains(f.retiredTokens, f.loadAdminTokens()[0]) {
+			t.Error("the retired machine has received the admin token")
+		}
+	})
 }
 
 func TestCommandsFollowDistantCluster(t *testing.T) {
