@@ -40,9 +40,11 @@ type overloadDetector struct {
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	// steepCount counts those in which the queued and the started work grew steeply.
 	growingCount, steepCount int
-	// startedWork is set before observe, or else 0.
-	startedWork Work
-	// timelyAt is when the latency was last short. Behind a slow link, any rise of the demand would look steep.
+	// startedWork and hasLatencyRisen are set before observe, or else zero. Completions follow a rise of the demand only
+	// after one latency, so behind a slow link the started work grows steeply too, but at a constant latency.
+	startedWork     Work
+	hasLatencyRisen bool
+	// timelyAt is when the latency was last short.
 	timelyAt        time.Time
 	overloadedUntil time.Time
 	// Until retriesEndAt, a queue can grow from the attempts that timed out in a stall or at the previous leader.
@@ -81,13 +83,18 @@ func (d *overloadDetector) observeQueue(now time.Time, queueTime time.Duration, 
 	}
 }
 
+// endsInterval reports whether observe with these arguments does.
+func (d *overloadDetector) endsInterval(now time.Time, queueTime time.Duration, completedWork Work) bool {
+	return completedWork > 0 && now.Sub(d.intervalStart) >= queueTime/2
+}
+
 // observe counts completed work.
 func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, completedWork, queuedWork Work) {
 	d.completedWork += completedWork
-	elapsed := now.Sub(d.intervalStart)
-	if completedWork == 0 || elapsed < queueTime/2 {
+	if !d.endsInterval(now, queueTime, completedWork) {
 		return
 	}
+	elapsed := now.Sub(d.intervalStart)
 	expectedWait := time.Duration(float64(elapsed) * float64(queuedWork) / float64(d.completedWork))
 	if queuedWork > minWindow && expectedWait > queueTime/2 && d.arrivedWork >= d.completedWork {
 		d.growingCount++
@@ -99,7 +106,7 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	if expectedLatency <= 2*queueTime {
 		d.timelyAt = now
 	}
-	isLong := d.startedWork > 0 && admittedWork > minOverloadedWindow && expectedLatency > queueTime
+	isLong := d.hasLatencyRisen && d.startedWork > 0 && admittedWork > minOverloadedWindow && expectedLatency > queueTime
 	if isLong && d.demand.get() < maxSteepDemand && !now.Before(d.retriesEndAt) && 100*d.arrivedWork >= minSteepPercent*d.completedWork && (d.steepCount > 0 || d.intervalStart.Sub(d.timelyAt) < ClientTimeout) {
 		d.steepCount++
 	} else {

@@ -58,6 +58,7 @@ func TestSteepGrowthOfStartedWorkIsOverloadWithoutQueue(t *testing.T) {
 	d, now := overloadDetector{startedWork: 2 * usualWork}, time.Unix(1000, 0)
 	runInterval := func(arrivedWork Work) {
 		now, d.arrivedWork = now.Add(modelInterval), arrivedWork
+		d.hasLatencyRisen = arrivedWork > usualWork
 		d.startedWork += arrivedWork - usualWork
 		d.observe(now, serviceTime, usualWork, 0)
 	}

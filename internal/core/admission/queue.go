@@ -18,6 +18,8 @@ const (
 	// A request that has waited for maxTimelyWait starts only while no later one waits. Its client is about to give up,
 	// and serving such requests in order would make all that follow them as late.
 	maxTimelyWait = ClientTimeout - 2*serviceTime
+	// maxPause follows one bulk request or large page.
+	maxPause = ClientTimeout
 	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s.
 	MaxStallDuration = 2500 * time.Millisecond
 )
@@ -30,6 +32,8 @@ type Queue[T any] struct {
 	// DropIfExpired answers a request whose deadline has passed, and reports whether it did.
 	DropIfExpired func(now time.Time, request T) bool
 	lanes         [laneCount]lane[T]
+	// largePageAt is when the last large page started.
+	largePageAt time.Time
 }
 
 // lane is the part of a Queue for one laneKind.
@@ -97,7 +101,7 @@ func (l *lane[T]) isFull(now time.Time) bool {
 func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	for kind := range laneCount {
 		l, stepWork := &q.lanes[kind], Work(0) // With one step for all, a flood of reads would let no write start.
-		l.advance(now, kind)
+		l.advance(now, kind, q.largePageAt)
 		for l.queuedWork > 0 && stepWork < maxStepWork {
 			if q.dropOldestIfLate(now, kind) {
 				continue // This is too cheap to end a step, and the window would stay empty until the last drop.
@@ -106,6 +110,9 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 				break
 			}
 			stepWork += q.startNext(now, kind)
+		}
+		if stepWork > 0 {
+			l.window.latency.advance(now) // Some requests are answered as they start.
 		}
 		l.detector.observeQueue(now, laneTraits[kind].queueTime, l.queuedWork)
 		switch {
@@ -121,11 +128,14 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	return wakeAt
 }
 
-func (l *lane[T]) advance(now time.Time, kind laneKind) {
+func (l *lane[T]) advance(now time.Time, kind laneKind, largePageAt time.Time) {
 	times := laneTraits[kind]
 	completedWork := l.window.advance(now, times.serviceTime)
+	if l.detector.endsInterval(now, times.queueTime, completedWork) {
+		l.window.latency.endInterval(now, largePageAt)
+	}
 	if kind == writeLane { // Only its window and its queue count in the same units.
-		l.detector.startedWork = l.window.getStartedWork()
+		l.detector.startedWork, l.detector.hasLatencyRisen = l.window.getStartedWork(), l.window.latency.hasRisen()
 	}
 	l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
 	l.window.isOverloaded, l.window.hasReads = l.detector.isOverloaded(now) || l.detector.steepCount > 0, kind == readLane
@@ -169,17 +179,41 @@ func (q *Queue[T]) startNext(now time.Time, kind laneKind) Work {
 		ticket.hiddenWork, ticket.isEstimate = int32(max(l.window.meanHiddenWork, traits.minEstimate)), true
 	}
 	if kind == bulkLane {
-		l.pausedUntil = now.Add(q.getBulkPause(item.work))
+		l.pausedUntil = now.Add(getPause(item.work, q.getExcessLatency()))
 	} else if excess := Work(ticket.hiddenWork) - maxRecordWork; kind == pageLane && excess > 0 {
-		l.pausedUntil = now.Add(q.getBulkPause(excess)) // The window does not cover a page's transfer and rendering.
+		// The window does not cover a page's transfer and rendering.
+		q.largePageAt, l.pausedUntil = now, now.Add(q.getPagePause(now, excess))
 	}
 	q.Start(now, item.request, l.window.issueTicket(ticket))
 	return ticket.getTotalWork()
 }
 
-// getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
-// even one bulk request at a time keeps a core busy on several nodes.
-func (q *Queue[T]) getBulkPause(work Work) time.Duration {
+// getPause returns the time after a bulk request or a large page in which no other starts. It grows with the shoppers'
+// excessLatency, because even one such request at a time keeps a core busy on several nodes.
+func getPause(work Work, excessLatency time.Duration) time.Duration {
+	return min(excessLatency*time.Duration(work)/time.Duration(minOverloadedWindow), maxPause)
+}
+
+// getPagePause counts only the latency that pages may have caused, unless there is an overload. They are shoppers' requests
+// too, so unlike bulk work they do not yield to the latency of a link.
+func (q *Queue[T]) getPagePause(now time.Time, work Work) time.Duration {
+	excessLatency, causedLatency := q.getExcessLatency(), time.Duration(0)
+	for _, kind := range [...]laneKind{readLane, writeLane} {
+		l := &q.lanes[kind]
+		excess, isBaseStale := l.window.latency.getExcess(now)
+		switch {
+		case l.detector.isOverloaded(now):
+			return getPause(work, excessLatency)
+		case isBaseStale && excessLatency > 0:
+			return maxPause
+		}
+		causedLatency = max(causedLatency, excess)
+	}
+	return getPause(work, min(excessLatency, causedLatency))
+}
+
+// getExcessLatency returns the shoppers' latency beyond normalLatency, up to serviceTime.
+func (q *Queue[T]) getExcessLatency() time.Duration {
 	admittedWork, recentWork := Work(0), minCredit
 	for _, kind := range [...]laneKind{readLane, writeLane} {
 		l := &q.lanes[kind]
@@ -187,8 +221,7 @@ func (q *Queue[T]) getBulkPause(work Work) time.Duration {
 		recentWork += l.window.recent.get()
 	}
 	latency := serviceTime * time.Duration(admittedWork) / time.Duration(recentWork) // Little's law
-	excess := min(max(latency-normalLatency, 0), serviceTime)
-	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), laneTraits[bulkLane].queueTime)
+	return min(max(latency-normalLatency, 0), serviceTime)
 }
 
 func (l *lane[T]) dropOldest() T {

@@ -42,6 +42,7 @@ type window struct {
 	// meanHiddenWork is that of the latest requests.
 	meanHiddenWork         Work
 	recent                 recentWork
+	latency                latencyMeter
 	owners                 ownerCounts
 	isOverloaded, hasReads bool
 }
@@ -58,6 +59,8 @@ type Ticket struct {
 	// work is what the request's bytes show. hiddenWork is that of the rows that it reads or acts on.
 	work, hiddenWork int32
 	owner            ownerHash
+	// startedAt is a latencyMeter.clock.
+	startedAt uint16
 	// isEstimate means that those rows are not known yet.
 	isEstimate bool
 }
@@ -92,6 +95,9 @@ func (t Ticket) Finish(responseSize int) {
 	}
 	t.Cancel()
 	t.account.hasCompletion = true
+	if w := t.account.window; t.account != &w.suspended {
+		w.latency.addRequest(t.startedAt)
+	}
 	t.account.window.completedWork += Work(t.work)
 	t.account.window.completedHiddenWork += Work(t.hiddenWork)
 }
@@ -104,22 +110,25 @@ func (t Ticket) Cancel() {
 	}
 }
 
-// Suspend makes room for other requests while this one waits for a row or an unavailable group.
-func (t *Ticket) Suspend() {
-	if t.account == nil {
-		return
+// Suspend makes room for other requests while this one waits for a row or an unavailable group. It returns false if too
+// many wait already, and the request then keeps its share of the window.
+func (t *Ticket) Suspend() bool {
+	if t.account == nil || t.account == &t.account.window.suspended {
+		return true
 	}
 	if w := t.account.window; w.suspended.work >= maxSuspendedReadWork || !w.hasReads && w.suspended.work >= maxSuspendedWork {
-		return
+		return false
 	}
 	t.account.work -= t.getTotalWork()
 	t.account = &t.account.window.suspended
 	t.account.work += t.getTotalWork()
+	return true
 }
 
 // advance returns the work, without the hidden work, that has completed since its last call.
 func (w *window) advance(now time.Time, serviceTime time.Duration) Work {
 	w.rotate(now)
+	w.latency.advance(now)
 	completedWork := w.completedWork
 	w.recent.advance(now, serviceTime)
 	w.recent.add(completedWork + w.completedHiddenWork/hiddenWorkDivisor)
@@ -162,7 +171,7 @@ func (w *window) getSize() Work {
 }
 
 func (w *window) issueTicket(t Ticket) Ticket {
-	t.account = w.current
+	t.account, t.startedAt = w.current, w.latency.clock
 	w.current.work += t.getTotalWork()
 	w.remainingProbeWork -= t.getTotalWork()
 	return t
@@ -176,6 +185,9 @@ func (b *Budget) HasRoom(now time.Time, size Work) bool {
 	b.window.rotate(now)
 	return b.window.hasRoom(size)
 }
+
+// GetStartedWork returns the work in progress.
+func (b *Budget) GetStartedWork() Work { return b.window.getStartedWork() }
 
 // GetWakeTime follows HasRoom.
 func (b *Budget) GetWakeTime() time.Time { return b.window.rotateAt }

@@ -74,8 +74,8 @@ func (c Caller) Discard() { c.ticket.Cancel() }
 // Prefetch is a hint that c is about to be answered.
 func (c *Caller) Prefetch() { c.ticket.Prefetch() }
 
-// Suspend makes room for other requests while this one waits for a row or an unavailable group.
-func (c *Caller) Suspend() { c.ticket.Suspend() }
+// Suspend is that of admission.Ticket.
+func (c *Caller) Suspend() bool { return c.ticket.Suspend() }
 
 // SetHiddenWork is that of admission.Ticket.
 func (c *Caller) SetHiddenWork(work admission.Work) { c.ticket.SetHiddenWork(work) }

@@ -18,12 +18,12 @@ const (
 	maxP99BesideLargeCarts = 200 * time.Millisecond
 )
 
-// createLargeCarts commits largeCartCount checkouts, or holds that expire in the second after expiresAt.
-func createLargeCarts(c *Cluster, operation schema.Operation, expiresAt time.Duration) (ids []schema.OrderID) {
+// createLargeCarts commits cartCount checkouts, or holds that expire in the second after expiresAt.
+func createLargeCarts(c *Cluster, operation schema.Operation, cartCount int, expiresAt time.Duration) (ids []schema.OrderID) {
 	const concurrency = 100
 	g := c.generators[0]
-	for index := 0; len(g.largeRecords) < largeCartCount; c.Run(5 * time.Millisecond) {
-		for ; index < largeCartCount && g.activeCounts[largeWrite] < concurrency; index++ {
+	for index := 0; len(g.largeRecords) < cartCount; c.Run(5 * time.Millisecond) {
+		for ; index < cartCount && g.activeCounts[largeWrite] < concurrency; index++ {
 			request := schema.Request{Operation: operation, Owner: formatCustomer(index), Key: []byte("large")}
 			if operation == schema.Hold {
 				request.Amount = int64((expiresAt-c.now)/time.Second) + 1
@@ -65,7 +65,7 @@ func TestMassReturnOfLargeCartsDoesNotDelayCheckouts(t *testing.T) {
 			t.Parallel()
 			c := Start(Options{Seed: *seed})
 			g := c.generators[0]
-			for _, id := range createLargeCarts(c, creation, time.Hour) {
+			for _, id := range createLargeCarts(c, creation, largeCartCount, time.Hour) {
 				request := schema.Request{Operation: end, Order: id, Key: []byte("end"), Restock: true}
 				call := g.newCall(layout.Order, request)
 				call.Group = c.Layout.FindGroup(layout.Order, id.Slot)
@@ -80,7 +80,7 @@ func TestBurstOfLargeExpiriesDoesNotDelayCheckouts(t *testing.T) {
 	t.Parallel()
 	c := Start(Options{Seed: *seed})
 	expiresAt := c.now + 10*time.Second
-	createLargeCarts(c, schema.Hold, expiresAt)
+	createLargeCarts(c, schema.Hold, largeCartCount, expiresAt)
 	c.Run(expiresAt - c.now - time.Second)
 	c.Partition(c.SelectNodes(config.RolePayment)...) // All holds are then due at once, and late, as at the end of a larger burst.
 	c.Run(3 * time.Second)
@@ -101,4 +101,18 @@ func TestBurstOfLargeExpiriesDoesNotDelayCheckouts(t *testing.T) {
 		}
 		return isDone
 	})
+}
+
+func TestLargeHoldsExpireInTimeBetweenDistantZones(t *testing.T) {
+	t.Parallel()
+	const holdCount, maxDelay = 2000, time.Second
+	costs := NewLoopbackCosts()
+	costs.ZoneRoundTrip = 60 * time.Millisecond
+	c := Start(Options{Seed: *seed, Costs: costs, GroupCounts: config.GroupCounts{OrderGroups: 1, InventoryGroups: 1, PaymentGroups: 1}})
+	expiresAt := c.now + 10*time.Second
+	createLargeCarts(c, schema.Hold, holdCount, expiresAt)
+	c.Run(expiresAt + time.Second + maxDelay - c.now)
+	if active, _ := state.ScanPage(c.machines[c.GetLeader(0)].process.stores[0], state.Holds, nil, holdCount, holds.IsActive); len(active) > 0 {
+		t.Errorf("%d of %d holds are active %v after the last one was due", len(active), holdCount, maxDelay)
+	}
 }

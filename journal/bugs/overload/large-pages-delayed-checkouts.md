@@ -11,4 +11,4 @@ Large pages pause while shoppers are slow, and leave the replica's loop after 64
 
 **Tests.** `TestLargeResponsesStartFewPerStepAndDelayNoCheckout`, `TestReadOfFewLargeRowsLeavesStoreGoroutine`.
 
-**Cost.** While shoppers' latency exceeds 25 ms, the largest histories are slow: 3,000 readers got 26 lists of 100 orders per second, and 429s. Short lists share their queue.
+**Cost.** While pages raise shoppers' latency beyond 25 ms ([a link's does not count](pages-paused-for-link-latency.md)), the largest histories are slow: 3,000 readers got 26 lists of 100 orders per second, and 429s. Short lists share their queue.

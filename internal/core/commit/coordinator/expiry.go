@@ -31,6 +31,8 @@ const (
 	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
 	// tenth of maxExpiryDelay by which they are late, or the round trip would bound their rate.
 	minExpiryWindow, maxExpiryWindow = 384, 4096
+	// Those windows suit votes of up to normalVoteLatency. Behind a slower link the same rate needs proportionally more.
+	normalVoteLatency, maxLinkFactor = 12 * time.Millisecond, 16
 	// Expiries start evenly, at a rate per second that grows with the square of their delay and is lateExpiryRate at
 	// maxExpiryDelay. A whole window at once would fill a thread that the node's groups still share, and delay its clients.
 	minExpiryRate, lateExpiryRate = 2000, 200_000
@@ -73,6 +75,9 @@ type expirer struct {
 	endedSinceRead map[schema.OrderID]bool
 	// running has the work of each expiry until it ends, or waits for a row or a failed group.
 	running admission.Budget
+	// idleVoteLatency is the lowest latency of votes since the start of a burst. loadedAt is when many expiries last ran.
+	idleVoteLatency time.Duration
+	loadedAt        time.Time
 	// request is scratch space.
 	request schema.Request
 }
@@ -124,7 +129,10 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 		return time.Time{}
 	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
-	window, spacing := getExpiryLimits(groupTime - min(dueAt, e.queuedFrom, groupTime))
+	if len(e.queued) > 0 {
+		e.observeVoteLatency(now, l.attempts.GetSteadyVoteLatency())
+	}
+	window, spacing := getExpiryLimits(groupTime-min(dueAt, e.queuedFrom, groupTime), e.idleVoteLatency)
 	if earliest := now.Add(-maxExpiryCredit); e.startAt.Before(earliest) {
 		e.startAt = earliest
 	}
@@ -156,10 +164,21 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	return now.Add(time.Millisecond) // The read may have finished already.
 }
 
+// observeVoteLatency keeps the expiries' own load from enlarging their window.
+func (e *expirer) observeVoteLatency(now time.Time, latency time.Duration) {
+	if e.running.GetStartedWork() >= minExpiryWindow*typicalExpiryWork/2 {
+		e.loadedAt = now
+	}
+	if latency < e.idleVoteLatency || now.Sub(e.loadedAt) >= maxExpiryDelay {
+		e.idleVoteLatency = latency
+	}
+}
+
 // getExpiryLimits returns the most work of running expiries, and the time between two typical starts.
-func getExpiryLimits(lateMilliseconds int64) (window admission.Work, spacing time.Duration) {
+func getExpiryLimits(lateMilliseconds int64, idleVoteLatency time.Duration) (window admission.Work, spacing time.Duration) {
 	lateness := float64(lateMilliseconds) / float64(maxExpiryDelay.Milliseconds())
-	window = typicalExpiryWork * admission.Work(min(minExpiryWindow*(1+10*lateness), maxExpiryWindow))
+	linkFactor := min(max(float64(idleVoteLatency)/float64(normalVoteLatency), 1), maxLinkFactor)
+	window = typicalExpiryWork * admission.Work(linkFactor*min(minExpiryWindow*(1+10*lateness), maxExpiryWindow))
 	return window, time.Duration(float64(time.Second) / (minExpiryRate + lateExpiryRate*lateness*lateness))
 }
 

@@ -74,6 +74,11 @@ func (l *leader) ExpireTransaction(t *scheduler.Transaction) {
 	l.refuseTransaction(getTransaction(t), schema.Expired)
 }
 
+// ShedTransaction implements scheduler.Host.
+func (l *leader) ShedTransaction(t *scheduler.Transaction) {
+	l.refuseTransaction(getTransaction(t), schema.Throttled)
+}
+
 // ExpireWaiter implements scheduler.Host.
 func (l *leader) ExpireWaiter(w scheduler.Waiter) { l.responder.RespondCode(w.Caller, schema.Expired) }
 

@@ -35,6 +35,8 @@ type Host interface {
 	ConcludeAttempt(now time.Time, a *twophase.Attempt, code schema.Code)
 	// ExpireTransaction ends a Decided transaction that has no attempt, without an outcome.
 	ExpireTransaction(t *Transaction)
+	// ShedTransaction is ExpireTransaction with the code schema.Throttled.
+	ShedTransaction(t *Transaction)
 	// ExpireWaiter ends a duplicate request that its transaction has dropped.
 	ExpireWaiter(w Waiter)
 }
@@ -126,11 +128,17 @@ func (s *Scheduler) findUnreachable(now time.Time, t *Transaction) *twophase.Str
 
 // park makes room for other requests only if they can finish, which all need a payment group for.
 // Otherwise they stay in the admission queue, where they expire or are shed.
+//
+// If too many wait already, t would block the requests for other groups, so it is shed instead. A checkout waits out a stall first.
 func (s *Scheduler) park(now time.Time, t *Transaction, unreachable *twophase.Stream) {
-	t.state, s.parked[unreachable] = Parked, append(s.parked[unreachable], t)
-	if s.attempts.FindUnreachablePayment(now) == nil && (s.hasAlternative(unreachable) || unreachable.GetSilence(now) >= admission.ClientTimeout) {
-		t.ReleaseAdmission()
+	silence := unreachable.GetSilence(now)
+	mayOthersFinish := s.attempts.FindUnreachablePayment(now) == nil && (s.hasAlternative(unreachable) || silence >= admission.ClientTimeout)
+	if mayOthersFinish && !t.ReleaseAdmission() && (t.isReturn() || silence >= admission.MaxStallDuration) {
+		t.state = Decided
+		s.host.ShedTransaction(t)
+		return
 	}
+	t.state, s.parked[unreachable] = Parked, append(s.parked[unreachable], t)
 }
 
 // hasAlternative reports whether some checkouts need another group instead of that of stream. If none does, and the group

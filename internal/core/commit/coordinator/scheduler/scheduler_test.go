@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase/twophasetest"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -21,8 +22,8 @@ const inventory, payment = twophasetest.FirstInventory, twophasetest.Payment
 // fixture is a Host that proposes every decision at once.
 type fixture struct {
 	*twophasetest.Fixture
-	scheduler                        *Scheduler
-	expiredCount, expiredWaiterCount int
+	scheduler                                   *Scheduler
+	expiredCount, expiredWaiterCount, shedCount int
 }
 
 func newFixture(omittedGroups ...layout.GroupID) *fixture {
@@ -49,6 +50,7 @@ func (f *fixture) ConcludeAttempt(_ time.Time, a *twophase.Attempt, code schema.
 }
 
 func (f *fixture) ExpireTransaction(*Transaction) { f.expiredCount++ }
+func (f *fixture) ShedTransaction(*Transaction)   { f.shedCount++ }
 func (f *fixture) ExpireWaiter(Waiter)            { f.expiredWaiterCount++ }
 
 func (f *fixture) newWaiter(t *Transaction, id uint64) Waiter {
@@ -275,5 +277,39 @@ func TestSoldOutHintLastsUntilYes(t *testing.T) {
 	next := f.startTransaction(twophasetest.NewCheckout("cat", "b"))
 	if hinted.attempt.IsStarted(0) || !next.attempt.IsStarted(0) {
 		t.Error("only the cart between the No and the Yes should prepare inventory first")
+	}
+}
+
+func TestParkedRequestsBeyondMemoryLimitAreShedAndBlockNoOthers(t *testing.T) {
+	const requestCount, requestSize = 1000, 8 << 10
+	for _, test := range []struct {
+		operation  schema.Operation
+		silence    time.Duration
+		isShedding bool
+	}{{schema.Refund, time.Second, true}, {schema.Checkout, 2 * time.Second, false}, {schema.Checkout, admission.MaxStallDuration, true}} {
+		f := newFixture()
+		f.GetStream(inventory).SendBatch(f.Now)
+		f.Now = f.Now.Add(test.silence)
+		var queue admission.Queue[int]
+		startedCount := 0
+		queue.DropIfExpired = func(time.Time, int) bool { return false }
+		queue.Start = func(now time.Time, _ int, ticket admission.Ticket) {
+			parked := new(Transaction)
+			f.BuildPlan(&parked.Plan, twophasetest.NewCheckout("ann", "b")).Spec = operation.FindSpec(test.operation)
+			f.scheduler.Init(now, parked, &Waiter{Caller: rpc.NewInternalCaller(ticket), Deadline: now})
+			if f.scheduler.Start(now, parked); parked.GetState() == Decided {
+				ticket.Finish(0)
+			}
+			startedCount++
+		}
+		for i := range requestCount {
+			request := schema.Request{Operation: test.operation, Key: make([]byte, requestSize)}
+			queue.Add(f.Now, admission.Write, request.Append(nil), i)
+		}
+		for queue.Flush(f.Now).Equal(f.Now) {
+		}
+		if (startedCount == requestCount) != test.isShedding || (f.shedCount > 0) != test.isShedding || f.shedCount > requestCount*2/3 {
+			t.Errorf("%+v: %d of %d requests have left the queue, and %d were shed", test, startedCount, requestCount, f.shedCount)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // TransactionState says what a Transaction waits for.
@@ -136,8 +137,12 @@ func (t *Transaction) MarkDecided() { t.state = Decided }
 // Reopen undoes MarkDecided for a transaction whose attempt is about to abort.
 func (t *Transaction) Reopen() { t.state = Running }
 
-// ReleaseAdmission makes room for other requests while t waits for something other than capacity.
-func (t *Transaction) ReleaseAdmission() { t.waiters[0].Caller.Suspend() }
+// ReleaseAdmission makes room for other requests while t waits for something other than capacity, and reports whether it could.
+func (t *Transaction) ReleaseAdmission() bool { return t.waiters[0].Caller.Suspend() }
+
+func (t *Transaction) isReturn() bool {
+	return t.Plan.Spec.Operation == schema.Refund || t.Plan.Spec.Operation == schema.ReleaseHold
+}
 
 // IsReusable reports whether the Scheduler will not refer to t after its first attempt has committed.
 func (t *Transaction) IsReusable() bool { return t.contendedRow == nil }

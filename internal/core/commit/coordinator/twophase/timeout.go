@@ -58,6 +58,14 @@ func (a *Attempt) EstimateVoteLatency() (latency time.Duration) {
 	return latency
 }
 
+// GetSteadyVoteLatency returns the time that the slowest participant has recently taken for a vote, without a single outage.
+func (m *Manager) GetSteadyVoteLatency() (latency time.Duration) {
+	for _, stream := range m.ListStreams() {
+		latency = max(latency, stream.voteTimer.steadyLatency)
+	}
+	return latency
+}
+
 // getQueueTimeout is needed because a commit.Dequeued reply is never resent.
 func (a *Attempt) getQueueTimeout() time.Duration {
 	return max(AttemptTimeout, a.EstimateQueueWait())
