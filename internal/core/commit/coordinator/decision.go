@@ -115,7 +115,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 // deliverDecision takes an applied attempt.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	if a.Code == schema.OK && a.Plan.Spec.IsInventoryOnly {
-		l.deliverWhenWitnessed(now, a.Sequence, func(now time.Time) {
+		l.deliverWhenWitnessed(now, l.attempts.GetID(&a.Attempt), func(now time.Time) {
 			if l.attempts.Deliver(now, &a.Attempt); a.isReusable {
 				l.freeTransaction(a.transaction)
 			}

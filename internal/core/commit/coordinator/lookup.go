@@ -71,7 +71,7 @@ func (r *storeRead) finish(response schema.Response) {
 	case response.Code == schema.OK && operation == schema.GetHold:
 		l.gate.Respond(l.now, l.findUnwitnessedHoldIndex(r.request.Order, response.Body), caller, response, schema.NotLeader)
 	case response.Code == schema.OK && operation == schema.ListHolds:
-		l.gate.Respond(l.now, l.gate.GetRequiredIndex(), caller, response, schema.NotLeader)
+		l.gate.Respond(l.now, l.gate.FindListedWrite(), caller, response, schema.NotLeader)
 	default:
 		l.responder.Respond(caller, response)
 	}
@@ -81,7 +81,7 @@ func (r *storeRead) finish(response schema.Response) {
 // findUnwitnessedHoldIndex returns the index that must be witnessed before an encoded schema.HoldView is revealed, or 0.
 func (l *leader) findUnwitnessedHoldIndex(id schema.OrderID, view []byte) uint64 {
 	reader := codec.NewReader(view)
-	return max(l.gate.FindWrite(id.Attempt.Sequence), l.gate.FindWrite(schema.ReadHoldState(&reader).EndedBy.Sequence))
+	return max(l.gate.FindWrite(getGateSubject(id.Attempt)), l.gate.FindWrite(getGateSubject(schema.ReadHoldState(&reader).EndedBy)))
 }
 
 // lookUpSubject reads the row that a request acts on, which completes the request.

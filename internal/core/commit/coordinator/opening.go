@@ -105,7 +105,7 @@ func (s *outgoingStream) open(now time.Time, position replication.HistoryPoint) 
 	s.addBarrier(now)
 	for i, id := range s.matched.unresolved {
 		if isInventoryOnly(commits[i]) && !id.IsFromFormat1() { // The AbortFormat1Item must follow the decisions that it covers.
-			l.deliverWhenWitnessed(now, id.Sequence, func(now time.Time) { s.AddDecision(now, id, true) })
+			l.deliverWhenWitnessed(now, id, func(now time.Time) { s.AddDecision(now, id, true) })
 		} else {
 			s.AddDecision(now, id, commits[i] != 0 || failpoint.Active == failpoint.RecoverByKey && l.isKeyCommitted(id))
 		}

@@ -56,10 +56,18 @@ func isInventoryOnly(committed schema.Operation) bool {
 	return spec != nil && spec.IsInventoryOnly
 }
 
-// addUnsharedWrite takes the encoded schema.Record of the entry being applied.
+// getGateSubject grows with each attempt, so the writes that exceed the memory of the gate delay no earlier record.
+// A sequence has 48 bits. A term beyond 16 bits wraps around, which can only delay more records.
+func getGateSubject(id schema.AttemptID) uint64 { return id.Term<<48 | id.Sequence }
+
+// addUnsharedWrite takes the encoded schema.Record of the entry being applied. The only list with unshared writes is that of holds.
 func (c *Coordinator) addUnsharedWrite(encoded []byte) {
-	reader := codec.NewReader(encoded)
-	c.gate.AddWrite(schema.ReadAttemptID(&reader).Sequence)
+	record, _ := schema.DecodeRecord(encoded) // Table.AddRecord checks it.
+	if subject := getGateSubject(record.Attempt); record.Code != schema.OK || schema.PeekOperation(record.Request) == schema.Adjustment {
+		c.gate.AddUnlistedWrite(subject)
+	} else {
+		c.gate.AddWrite(subject)
+	}
 }
 
 // findUnwitnessedIndex returns the index that must be witnessed before an encoded schema.Record is revealed, or 0.
@@ -68,7 +76,7 @@ func (c *Coordinator) findUnwitnessedIndex(encoded []byte) uint64 {
 		return 0
 	}
 	if record, _ := schema.DecodeRecord(encoded); isUnshared(&record) { // It was decoded before it was stored.
-		return c.gate.FindWrite(record.Attempt.Sequence)
+		return c.gate.FindWrite(getGateSubject(record.Attempt))
 	}
 	return 0
 }
@@ -80,8 +88,8 @@ func (l *leader) respondWithOutcome(caller rpc.Caller, record []byte, response s
 
 // deliverWhenWitnessed delays the commit of an attempt without a payment branch. Until it is witnessed, its reservations keep
 // reads and declines from revealing it.
-func (l *leader) deliverWhenWitnessed(now time.Time, sequence uint64, deliver func(now time.Time)) {
-	l.gate.RunWhenWitnessed(now, l.gate.FindWrite(sequence), deliver)
+func (l *leader) deliverWhenWitnessed(now time.Time, id schema.AttemptID, deliver func(now time.Time)) {
+	l.gate.RunWhenWitnessed(now, l.gate.FindWrite(getGateSubject(id)), deliver)
 }
 
 // flushPositions starts the batches that only carry this group's position. Its result is as for Flush.

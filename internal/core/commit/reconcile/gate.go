@@ -21,7 +21,7 @@ const (
 // Gate withholds the effects of a group's unshared writes until their log entries are witnessed, which means that a group
 // on other disks has durably stored a position at or beyond them. A write is unshared if no payment group has voted for it.
 //
-// Each write names a subject, the hash of a key or of a SKU, so that an outage of the witnesses delays no other subject.
+// Each write names a subject, its attempt or the hash of its SKU, so that an outage of the witnesses delays no other subject.
 // Followers track the subjects too, so that holds after a failover. The zero value needs a Responder.
 type Gate struct {
 	Responder Responder
@@ -34,6 +34,10 @@ type Gate struct {
 	witnessedIndex, requiredIndex uint64
 	// commonIndex applies to every subject. It covers the writes whose subjects are unknown, such as those of a checkpoint.
 	commonIndex uint64
+	// overflowIndex covers the writes that did not fit into writes. It applies to every subject from their lowest, minOverflowSubject.
+	overflowIndex, minOverflowSubject uint64
+	// listedIndex is the entry of the last write that a list may show.
+	listedIndex uint64
 	// writes is in log order. indexesBySubject covers the first indexedCount of them, and only FindWrite adds to it,
 	// so a follower does not pay for it.
 	writes           []write
@@ -66,17 +70,28 @@ type heldAction struct {
 
 // AddWrite records an unshared write of the entry being applied.
 func (g *Gate) AddWrite(subject uint64) {
+	g.AddUnlistedWrite(subject)
+	g.listedIndex = g.appliedIndex + 1
+}
+
+// AddUnlistedWrite is AddWrite for a write that only a read of its subject can reveal.
+func (g *Gate) AddUnlistedWrite(subject uint64) {
 	index := g.appliedIndex + 1
 	g.hasNewWrite, g.requiredIndex = true, index
-	if len(g.writes) == maxSubjectCount {
-		g.holdAllSubjects(index)
+	if len(g.writes) < maxSubjectCount {
+		g.writes = append(g.writes, write{subject, index})
+		return
 	}
-	g.writes = append(g.writes, write{subject, index})
+	if g.overflowIndex <= g.witnessedIndex || subject < g.minOverflowSubject {
+		g.minOverflowSubject = subject
+	}
+	g.overflowIndex = index
 }
 
 // holdAllSubjects replaces the known writes, none of which follows index.
 func (g *Gate) holdAllSubjects(index uint64) {
 	g.commonIndex, g.requiredIndex, g.indexesBySubject, g.writes, g.indexedCount = index, index, nil, nil, 0
+	g.overflowIndex, g.listedIndex = 0, 0
 }
 
 // FinishEntry follows the commands of each entry.
@@ -129,8 +144,15 @@ func (g *Gate) FindWrite(subject uint64) uint64 {
 		}
 		g.indexesBySubject[g.writes[g.indexedCount].subject] = g.writes[g.indexedCount].index
 	}
-	return g.omitWitnessed(max(g.commonIndex, g.indexesBySubject[subject]))
+	index := max(g.commonIndex, g.indexesBySubject[subject])
+	if subject >= g.minOverflowSubject {
+		index = max(index, g.overflowIndex)
+	}
+	return g.omitWitnessed(index)
 }
+
+// FindListedWrite is FindWrite for all subjects, without the writes of AddUnlistedWrite.
+func (g *Gate) FindListedWrite() uint64 { return g.omitWitnessed(max(g.commonIndex, g.listedIndex)) }
 
 func (g *Gate) omitWitnessed(index uint64) uint64 {
 	if index <= g.witnessedIndex {

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -183,5 +184,38 @@ func TestOutageOfWitnessesTakesBoundedMemoryAndRevealsNothing(t *testing.T) {
 	g.requireSent("0:not_leader")
 	if len(g.indexesBySubject) > maxSubjectCount || len(g.writes) > maxSubjectCount {
 		t.Fatalf("the gate has %d subjects and %d writes, expected at most %d", len(g.indexesBySubject), len(g.writes), maxSubjectCount)
+	}
+}
+
+func TestOverflowDelaysEveryUnwitnessedSubjectAndNoLowerOne(t *testing.T) {
+	g := newTestGate(t)
+	for _, firstSubject := range []uint64{1000, 1 << 20} { // The second outage must not inherit the bound of the first.
+		g.applyEntry(1)
+		for offset := range uint64(maxSubjectCount + 100) {
+			g.applyEntry(firstSubject + offset ^ 7) // Decisions are not in the order of their attempts.
+		}
+		for offset := range uint64(maxSubjectCount + 100) {
+			if index, minIndex := g.FindWrite(firstSubject+offset^7), g.appliedIndex-maxSubjectCount-99+offset; index < minIndex {
+				t.Fatalf("the write at offset %d needs the index %d, expected at least %d", offset, index, minIndex)
+			}
+		}
+		g.readSubject(1)
+		g.readSubject(firstSubject - 1)
+		g.requireSent(fmt.Sprint(firstSubject-1, ":ok"))
+		g.ObserveWitnessed(startTime, g.appliedIndex)
+		g.requireSent("1:ok")
+	}
+}
+
+func TestListWaitsForListedAndUnknownWritesOnly(t *testing.T) {
+	g := newTestGate(t)
+	g.applyEntry(1)
+	g.AddUnlistedWrite(2)
+	g.FinishEntry(12)
+	actual := []uint64{g.FindListedWrite(), g.restoreGate().FindListedWrite()}
+	g.ObserveWitnessed(startTime, 11)
+	actual = append(actual, g.FindListedWrite(), g.FindWrite(2))
+	if expected := []uint64{11, 12, 0, 12}; !slices.Equal(actual, expected) {
+		t.Fatalf("the indexes are %v, expected %v", actual, expected)
 	}
 }

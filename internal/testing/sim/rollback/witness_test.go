@@ -45,6 +45,10 @@ func listSKUReads(s *sim.Scenario, sku []byte) []*sim.ClientRequest {
 	}
 }
 
+func newHoldListRead(s *sim.Scenario) *sim.ClientRequest {
+	return s.NewOwnedRequest(layout.Order, schema.Request{Operation: schema.ListHolds, Limit: schema.MaxPageSize})
+}
+
 // listKeyReads includes a replay, and a write that is refused because its key is used.
 func listKeyReads(s *sim.Scenario) []*sim.ClientRequest {
 	return []*sim.ClientRequest{s.NewKeyed(schema.GetOutcome, "key"), s.NewKeyed(schema.Cancel, "key"), s.NewKeyed(schema.Deposit, "key")}
@@ -71,8 +75,7 @@ var unsharedWrites = map[string]func(s *sim.Scenario) (write *sim.ClientRequest,
 		return newRequest(schema.Adjustment), append(listSKUReads(s, sim.SKUName)[:2], newRequest(schema.Adjustment), newRequest(schema.GetAdjustment))
 	},
 	"hold": func(s *sim.Scenario) (*sim.ClientRequest, []*sim.ClientRequest) {
-		holds := s.NewOwnedRequest(layout.Order, schema.Request{Operation: schema.ListHolds, Limit: schema.MaxPageSize})
-		return s.NewHold("key", 1, 600), slices.Concat(listKeyReads(s), listSKUReads(s, sim.SKUName)[:2], []*sim.ClientRequest{holds})
+		return s.NewHold("key", 1, 600), slices.Concat(listKeyReads(s), listSKUReads(s, sim.SKUName)[:2], []*sim.ClientRequest{newHoldListRead(s)})
 	},
 	"patch": func(s *sim.Scenario) (*sim.ClientRequest, []*sim.ClientRequest) {
 		return newPricePatch(s), listSKUReads(s, sim.SKUName)
@@ -183,6 +186,56 @@ func TestOutageOfWitnessesDelaysOnlyUnwitnessedWrites(t *testing.T) {
 		s.GetLeader(sim.OrderGroup).StopProcess(false)
 		s.GetLeader(sim.InventoryGroup).StopProcess(false)
 		requireAnswers()
+	})
+}
+
+func TestListOfHoldsWaitsOnlyForUnwitnessedWritesOfHolds(t *testing.T) {
+	for _, name := range []string{"cancellation", "inventory decline", "adjustment", "release", "expiry"} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScript(t, func(s *sim.Scenario) {
+				createRequests, isUnrelated := unsharedWrites[name]
+				seconds := int64(600)
+				if name == "expiry" {
+					seconds = 1
+				}
+				hold := s.AwaitHold(s.NewHold("hold", 1, seconds))
+				s.RunFor(900 * time.Millisecond)
+				dropPaymentBatches(s)
+				switch {
+				case isUnrelated:
+					write, _ := createRequests(s)
+					s.SendAndAwaitApply(write)
+				case name == "release":
+					s.SendAndAwaitApply(s.NewRelease(hold))
+				}
+				s.RunFor(time.Second)
+				for range 2 {
+					if isUnrelated {
+						s.Execute(newHoldListRead(s))
+					} else {
+						requireHidden(s, []*sim.ClientRequest{newHoldListRead(s)})
+					}
+					leader := s.GetLeader(sim.OrderGroup)
+					leader.StopProcess(false)
+					s.AwaitNewLeader(sim.OrderGroup, leader)
+				}
+			})
+		})
+	}
+}
+
+// A checkpoint has the index of the last unwitnessed write, but no subjects.
+func TestRestartAfterUnwitnessedCancellationBlocksEarlierHoldAsExpected(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		hold := s.AwaitHold(s.NewHold("hold", 1, 600))
+		dropPaymentBatches(s)
+		s.SendAndAwaitApply(s.NewKeyed(schema.Cancel, "key"))
+		s.RunFor(20 * time.Second)
+		s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
+		s.Execute(s.NewRead(sim.OrderGroup))
+		read := s.Send(s.NewHoldRead(hold.ID))
+		s.RunFor(7 * time.Second)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, read.Answer == nil, "the read of a witnessed hold gets no answer")
 	})
 }
 
