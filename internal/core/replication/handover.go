@@ -13,25 +13,33 @@ import (
 const MaxHandoverDelay = 200 * time.Millisecond
 
 // TransferPending is the event that a leader is about to transfer its group.
-type TransferPending struct{}
+type TransferPending struct{ tick int }
 
 // UnkeyedWriter is a StateMachine with such writes.
 type UnkeyedWriter interface {
 	HasUnkeyedWrites(now time.Time) bool
 }
 
-func (r *Replica) publishUnkeyedWrites(now time.Time) {
-	if writer, isWriter := r.machine.(UnkeyedWriter); isWriter {
-		r.hasUnkeyedWrites.Store(r.proposer != nil && writer.HasUnkeyedWrites(now))
+// maxPreparedTicks is for how long the replica's answer to a TransferPending holds, with a margin.
+const maxPreparedTicks = int(MaxHandoverDelay / TickInterval / 2)
+
+// publishPreparedTick answers the last TransferPending. Before the replica has received one, it could start a write at any moment.
+func (r *Replica) publishPreparedTick(now time.Time) {
+	if r.pendingTransfer == nil {
+		return
+	}
+	if writer, isWriter := r.machine.(UnkeyedWriter); !isWriter || r.proposer == nil || !writer.HasUnkeyedWrites(now) {
+		r.preparedUntilTick.Store(int64(r.pendingTransfer.tick + maxPreparedTicks))
+		r.pendingTransfer = nil
 	}
 }
 
 // prepareTransfer is called at each tick until it reports that the transfer may start.
 func (g *raftGroup) prepareTransfer() (isPrepared bool) {
-	g.postToReplica(TransferPending{})
+	g.postToReplica(TransferPending{g.host.tickCount})
 	t := &g.transfer
 	isImpaired := !g.host.isDraining && g.getCondition(g.self) >= liveness.Degraded
-	if g.replica.hasUnkeyedWrites.Load() && !isImpaired && t.handoverTicks < int(MaxHandoverDelay/TickInterval) {
+	if int64(g.host.tickCount) >= g.replica.preparedUntilTick.Load() && !isImpaired && t.handoverTicks < int(MaxHandoverDelay/TickInterval) {
 		t.handoverTicks++
 		return false
 	}

@@ -85,7 +85,9 @@ type Replica struct {
 	// electedTerm is the term in which raft leads here, or 0. proposer is set once an entry of that term is applied.
 	electedTerm uint64
 	proposer    *Proposer
-	deferred    []message.Message
+	// publishedProposer is proposer as of the last publishStatus.
+	publishedProposer *Proposer
+	deferred          []message.Message
 	// chain, peerPositions and missingPoints are replicated; see history.go and History.
 	chain                        atomic.Pointer[historyChain]
 	peerPositions, missingPoints map[layout.GroupID]HistoryPoint
@@ -97,8 +99,9 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
-	// hasUnkeyedWrites is that of an UnkeyedWriter as of the last Flush.
-	hasUnkeyedWrites atomic.Bool
+	// pendingTransfer is nil unless it awaits its answer. Before the Host's preparedUntilTick, the replica has no unkeyed write.
+	pendingTransfer   *TransferPending
+	preparedUntilTick atomic.Int64
 	// isDiverged is final. Such a replica applies and saves nothing more.
 	isDiverged atomic.Bool
 	// isContested means that the replica has a conflict and no leader; see conflicts.go.
@@ -164,6 +167,9 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 		}
 	case replicaProbe:
 		r.isProbePending.Store(false)
+	case TransferPending:
+		r.pendingTransfer = &event
+		r.machine.Receive(now, m)
 	case CheckpointRequested:
 		r.checkpointAt = now
 	case StoreProgressed:
@@ -387,7 +393,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 		wakeAt = message.GetEarlier(wakeAt, r.checkpointAt)
 	}
 	r.publishReconciliation()
-	r.publishUnkeyedWrites(now)
+	r.publishPreparedTick(now)
 	r.publishStatus()
 	return wakeAt
 }

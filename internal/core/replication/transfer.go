@@ -79,13 +79,22 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 			minAge = 1
 		}
 	}
+	g.abortHopelessTransfer()
 	switch {
-	case status.LeadTransferee != raft.None:
+	case g.node.BasicStatus().LeadTransferee != raft.None:
 	case g.host.isDraining:
 		g.transferToAnyFollower()
 	case successorID == raft.None || t.successorAge < minAge:
 	case g.getMatchIndex(successorID) >= previousCommit: // The group commits nothing until the successor has the whole log.
 		g.startTransfer(successorID)
+	}
+}
+
+// abortHopelessTransfer ends a transfer to a member that has started to drain or has exited, as when a whole zone stops.
+// The group would commit nothing until the timeout.
+func (g *raftGroup) abortHopelessTransfer() {
+	if id := g.node.BasicStatus().LeadTransferee; id != raft.None && g.set.IsOutOfService(g.getSetMember(int(id)-1)) {
+		g.node.TransferLeader(getRaftID(g.self)) // For raft, that only aborts.
 	}
 }
 

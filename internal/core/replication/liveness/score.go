@@ -54,6 +54,11 @@ func (d *Detector) GetCondition(member int) Condition {
 	return d.links[member].last.condition
 }
 
+// IsOutOfService reports whether another member has exited, or has announced that it cannot lead. Silence proves neither.
+func (d *Detector) IsOutOfService(member int) bool {
+	return !d.links[member].isUp || d.links[member].last.condition == Ineligible
+}
+
 // GetLeaderRank returns the rank that another member has announced. isKnown is false before its first probe.
 func (d *Detector) GetLeaderRank(member int) (rank uint8, isKnown bool) {
 	l := &d.links[member]

@@ -1,0 +1,111 @@
+package resize
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
+	"heathmoor.example/checkoutdb/internal/testing/sim"
+)
+
+// stopLeadersZone sends SIGTERM to the nodes in the inventory leader's zone. Each exits exitDelay after it has ceased to lead.
+func stopLeadersZone(s *sim.Scenario, exitDelay time.Duration) {
+	getZone := func(n *sim.Node) byte { return "aabbc"[n.ID%layout.ReplicaCount] }
+	zone := getZone(s.GetLeader(sim.InventoryGroup))
+	running := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *sim.Node) bool { return n == s.Client || getZone(n) != zone })
+	for _, n := range running {
+		n.PostEvent(message.ReplicationPort, replication.Drain{})
+	}
+	s.RunUntil("the end of the drain", func() bool {
+		running = slices.DeleteFunc(running, func(n *sim.Node) bool {
+			isLeader := slices.ContainsFunc(s.Layout.ListHostedGroups(n.ID), func(group *layout.Group) bool { return n.GetStatus(group.ID).State == "leader" })
+			if !isLeader {
+				s.Schedule(exitDelay, func() { n.StopProcess(false) })
+			}
+			return !isLeader
+		})
+		return len(running) == 0
+	})
+}
+
+// The member that a draining leader prefers is in its own zone, and stops too.
+func TestUnkeyedWritesSucceedAcrossStopOfLeadersZone(t *testing.T) {
+	for _, exitDelay := range []time.Duration{replication.TickInterval, 300 * time.Millisecond} {
+		t.Run(fmt.Sprint("exit after ", exitDelay), func(t *testing.T) {
+			sim.RunScript(t, func(s *sim.Scenario) {
+				// With a scenario's short log, a follower may be installing a snapshot, and status --can-stop would fail.
+				s.RetainedLogBytes = 1 << 20
+				s.RestartNodes(false, s.Nodes...)
+				s.ClearFaultsAndWaitForRecovery()
+				s.RunFor(2 * time.Second) // The groups move to their preferred leaders.
+				runUnkeyedWrites(s, func() {
+					s.RunFor(100*time.Millisecond + s.DrawDuration(replication.TickInterval))
+					stopLeadersZone(s, exitDelay)
+				})
+			})
+		})
+	}
+}
+
+func TestTransferToMemberThatDrainsIsRedirected(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		leader := s.GetLeader(sim.OrderGroup)
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgTimeoutNow) })
+		leader.PostEvent(message.ReplicationPort, replication.Drain{})
+		s.RunUntil("the transfer", func() bool { return len(s.Held) > 0 })
+		s.Nodes[s.Held[0].To.Node].PostEvent(message.ReplicationPort, replication.Drain{})
+		s.RunFor(time.Millisecond)
+		s.ReleaseMessages()
+		startedAt := s.Now
+		s.AwaitNewLeader(sim.OrderGroup, leader)
+		sim.RequireEqual("whether the group has stopped for less than half of MaxHandoverDelay", s.Now-startedAt < replication.MaxHandoverDelay/2, true)
+	})
+}
+
+// On a thread of its own, the replica may have proposed a write of which the Host has no sign yet.
+func TestTransferWaitsUntilReplicaRefusesUnkeyedWrites(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		leader := s.GetLeader(sim.InventoryGroup)
+		leader.BlockActors(replication.TickInterval, message.GetGroupPort(sim.InventoryGroup))
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.InventoryGroup, pb.MsgTimeoutNow) })
+		leader.PostEvent(message.ReplicationPort, replication.Drain{})
+		s.RunFor(replication.TickInterval - time.Millisecond)
+		sim.RequireEqual("the count of transfers before the replica has run", len(s.Held), 0)
+		s.ReleaseMessages()
+		s.AwaitNewLeader(sim.InventoryGroup, leader)
+	})
+}
+
+// The idle gateway has not heard of the transfer, and cannot know that the exited node never received the first copy.
+func TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		createExistingSKU := func() schema.Code {
+			request, isDone := schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{{Name: sim.SKUName}}}, false
+			submission := &gateway.Submission{Calls: []gateway.Call{{Group: sim.InventoryGroup, Request: request.Append(nil)}}, Timeout: gateway.DefaultTimeout}
+			submission.OnDone = func() { isDone = true }
+			s.Client.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
+			s.RunUntil("the answer", func() bool { return isDone })
+			return submission.Calls[0].Response.Code
+		}
+		s.RunFor(2 * time.Second)
+		sim.RequireEqual("the code before the stop", createExistingSKU(), schema.OK)
+		s.RunFor(2 * time.Second)
+		stopLeadersZone(s, 0)
+		s.RunFor(time.Second)
+		code := createExistingSKU()
+		sim.RequireEqual("whether the code is ok or unavailable", code == schema.OK || code == schema.Unavailable, true)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "the first creation after the stop is unavailable")
+		sim.RequireEqual("the code of the retry", createExistingSKU(), schema.OK)
+	})
+}

@@ -1,0 +1,19 @@
+# Planned restarts of a zone failed `PATCH` and bulk creation (N166)
+
+- **Found by** an independent tester (a model): SIGTERM to the leaders' zone failed about 27 writes of eight clients in 12 restarts, with 503.
+- **Cause:** a draining leader transferred to its zone's other member, which was draining too and ignored it. The group committed nothing until the transfer's timeout of 250 ms.
+  Other leaders' unkeyed writes need that group, and their own transfers wait for them for only 200 ms.
+  Also, the Host read whether its replica had such writes before the replica had heard of the transfer, so it could miss one on another thread.
+- **Fix:** a transfer to a member that has exited, or announces that it cannot lead, ends at the next tick, and a draining leader picks another. A transfer starts only after the replica has answered its `TransferPending`.
+- **Rejected:** preferring other zones. It does nothing for any other two nodes that stop together, and moves a leader away from its peers when only one node stops.
+- **Wrong guess:** that a write in the replica's mailbox shows the second race in the simulator. That test passed without the fix, so the test asserts the order of the two steps.
+- **Tests:** `TestUnkeyedWritesSucceedAcrossStopOfLeadersZone`, `TestTransferToMemberThatDrainsIsRedirected`, `TestTransferWaitsUntilReplicaRefusesUnkeyedWrites`.
+- **Cost:** a planned transfer starts up to one tick (25 ms) later. The leader serves checkouts meanwhile. An impaired leader does not wait.
+
+## Open: a gateway that has not heard of the transfer
+
+One simulator seed in 60 still failed when nodes exited at once. A gateway without recent traffic sends its next write to the exited node, and then to the new leader. It cannot know that the first copy never arrived.
+A new row or a matching `If-Match` proves that, so those succeed. But a creation that includes an existing row gets 503, as does a `PATCH` that deserves 412. A retry gets the right answer.
+
+No fix was built. A longer life for the draining node helps only gateways that send in that time. `PeerDown` is only a hint, and cannot prove that a copy was not delivered.
+A fix needs the transport to report the messages that it has never written. `TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected` shows it.
