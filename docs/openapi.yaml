@@ -1160,6 +1160,7 @@ components:
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
               committed_checkouts: {type: integer, description: "The orders that the replica has applied since the process started; absent if 0"}
+              leader_checkouts: {type: integer, description: "Those of them that it has applied as the leader; absent if 0"}
               expired_holds: {type: integer, description: "The holds that the replica has expired as the leader since the process started; absent if 0"}
               late_expiries: {type: integer, description: "Those of them that ended more than 1 s after expires_at; absent if 0"}
               store_bytes: {type: integer, description: The size of the replica's state files}

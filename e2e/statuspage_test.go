@@ -90,6 +90,9 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page.waitForText("#error", "not a token")
 	page.signIn(c.Tokens.Storefront[0])
 	page.waitForText("#error", "not the admin token")
+	page.waitForValue("document.activeElement.id", "^token$")
+	page.waitForValue("(document.querySelector('#token').value = 'x'.repeat(20000), document.querySelector('#sign-in').requestSubmit(), '')", "")
+	page.waitForText("#error", "not a token")
 	page.signIn("“" + c.Tokens.Admin[0] + "”")
 	page.beforePoll = sendCheckouts
 	page.waitForText("#committed", `^[1-9]`)
@@ -100,6 +103,9 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page.waitForText("#in-doubt-age", `\d+ ms`)
 	page.waitForText("#hot-skus", `^`+regexp.QuoteMeta(markupSKU)+`\s+[\d,.]+\s+999M`)
 	page.waitForText("#zones", `(?s)Zone a.*Zone b.*Zone c`)
+	// A card is left over when the last node of a zone is removed.
+	page.waitForValue("(zones => zones.appendChild(zones.lastChild.cloneNode(true)).tagName)(document.querySelector('#zones'))", "DIV")
+	page.waitForValue("String(document.querySelector('#zones').children.length)", "^3$")
 	clustertest.WaitUntil(t, "the page names the leader of order-0", func() error {
 		expected := c.RequireLeader("order-0") + "leads order group"
 		text, err := chromedp.Run(page.browser, chromedp.Evaluate[string]("document.querySelector('#zones').innerText"))
@@ -127,6 +133,12 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page.waitForText("#headline", "^Unknown")
 	c.RequireNoError(c.Resume(nodes[0]))
 	page.waitForValue("document.querySelector('#history-committed').getAttribute('d')", "^M.* M")
+
+	c.RequireNoError(c.Kill(nodes[0]))
+	page.beforePoll = func() {}
+	page.waitForText("#error", "out of date")
+	c.RequireNoError(chromedp.Do(page.browser, chromedp.Click(chromedp.CSS("#sign-out"))))
+	page.waitForText("#error", "^$")
 }
 
 // The cluster has no traffic, so only the probes can reveal these faults.

@@ -102,13 +102,16 @@ func (e *exchange) observeRequest(buffer *metrics.Buffer, latency time.Duration)
 	switch {
 	case e.checkouts != nil:
 		buffer.ObserveBatch(e.checkouts, latency)
-	case e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden:
+	case e.outcome == render.Unauthorized || e.outcome == render.Forbidden:
+	case e.route.isHold:
+		buffer.ObserveHold(e.outcome, e.isReplayed, latency)
+	case e.route.isCheckout:
 		buffer.ObserveCheckouts(e.outcome, e.isReplayed, latency, 1)
 	}
 	if unavailable := render.Outcome(schema.Unavailable); e.IsCancelled.Load() {
 		if e.checkouts != nil {
 			e.server.metrics.AbandonedCheckouts.Add(e.checkouts.GetCount(unavailable))
-		} else if e.route.isCheckout && e.outcome == unavailable {
+		} else if (e.route.isCheckout || e.route.isHold) && e.outcome == unavailable {
 			e.server.metrics.AbandonedCheckouts.Add(1)
 		}
 	}

@@ -36,6 +36,8 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 	}
 	if e.route.isCheckout {
 		e.worker.metrics.ArrivalCount++
+	} else if e.route.isHold {
+		e.worker.metrics.HoldArrivalCount++
 	}
 	e.keyHeader, e.keyHeaderCount = append(e.keyArray[:0], head.IdempotencyKey.Value...), int32(head.IdempotencyKey.Count)
 	e.resends503, e.prefersMinimal = head.Resends503, head.PrefersMinimal

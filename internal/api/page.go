@@ -33,7 +33,8 @@ func (e *exchange) handleStats() { e.setJSON(e.server.getReport()) }
 func (e *exchange) handleOverview() { e.setJSON(e.server.settings.Load().collector.GetOverview()) }
 
 func (s *Server) getReport() *statuspage.Report {
-	return statuspage.NewReport(s.backend.ProbeReadiness(), s.backend.GetStatus(), &s.metrics, time.Since(s.startedAt))
+	epoch := s.settings.Load().config.GetTopology().Epoch
+	return statuspage.NewReport(s.backend.ProbeReadiness(), s.backend.GetStatus(), epoch, &s.metrics, time.Since(s.startedAt))
 }
 
 func (s *Server) readStock(skus []string) map[string]statuspage.Stock {

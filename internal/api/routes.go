@@ -112,13 +112,14 @@ type route struct {
 	segments     []string
 	queryNames   []string
 	isCheckout   bool
+	isHold       bool
 	metrics      *metrics.Operation
 	// backgroundCount counts the requests that run in goroutines.
 	backgroundCount atomic.Int64
 }
 
 func (s *Server) newRoute(e endpoint) *route {
-	r := &route{endpoint: e, isCheckout: e.operation == "checkout", metrics: s.metrics.AddOperation(e.operation)}
+	r := &route{endpoint: e, isCheckout: e.operation == "checkout", isHold: e.operation == "hold", metrics: s.metrics.AddOperation(e.operation)}
 	target, query, _ := strings.Cut(e.pattern, "?")
 	r.method, r.path, _ = strings.Cut(target, " ")
 	r.segments = strings.Split(r.path, "/")[1:]

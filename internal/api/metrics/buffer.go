@@ -10,10 +10,10 @@ import (
 
 // Buffer collects the observations of one thread until Publish, so that a request writes no shared memory.
 type Buffer struct {
-	// ArrivalCount becomes a part of Registry.CheckoutArrivals.
-	ArrivalCount uint64
-	registry     *Registry
-	checkouts    operationCounts
+	// ArrivalCount becomes a part of Registry.CheckoutArrivals, and HoldArrivalCount of Registry.HoldArrivals.
+	ArrivalCount, HoldArrivalCount uint64
+	registry                       *Registry
+	checkouts, holds               operationCounts
 	// operations corresponds to Registry.Operations. usedIndexes lists the elements that are not zero.
 	operations  []operationCounts
 	usedIndexes []int
@@ -61,15 +61,24 @@ func (b *Buffer) ObserveShedCheckouts(operation *Operation, count uint32) {
 
 // ObserveCheckouts counts checkouts with equal results.
 func (b *Buffer) ObserveCheckouts(outcome render.Outcome, isReplayed bool, latency time.Duration, count uint32) {
-	b.checkouts.isUsed = true
+	b.checkouts.observeResults(outcome, isReplayed, latency, count)
+}
+
+// ObserveHold counts the result of a request for a hold.
+func (b *Buffer) ObserveHold(outcome render.Outcome, isReplayed bool, latency time.Duration) {
+	b.holds.observeResults(outcome, isReplayed, latency, 1)
+}
+
+func (c *operationCounts) observeResults(outcome render.Outcome, isReplayed bool, latency time.Duration, count uint32) {
+	c.isUsed = true
 	if isReplayed {
-		b.checkouts.replayCount += uint64(count)
+		c.replayCount += uint64(count)
 	} else {
-		b.checkouts.outcomes[outcome] += count
+		c.outcomes[outcome] += count
 	}
 	// An immediate refusal would make an overloaded node look fast.
 	if outcome != render.Outcome(schema.Overloaded) && outcome != render.Outcome(schema.InvalidRequest) {
-		b.checkouts.observeLatency(latency, count)
+		c.observeLatency(latency, count)
 	}
 }
 
@@ -89,10 +98,14 @@ func (b *Buffer) Publish() {
 	if b.checkouts.isUsed {
 		b.checkouts.publish(&b.registry.Checkouts)
 	}
+	addIfPositive(&b.registry.HoldArrivals, b.HoldArrivalCount)
+	if b.holds.isUsed {
+		b.holds.publish(&b.registry.Holds)
+	}
 	for _, index := range b.usedIndexes {
 		b.operations[index].publish(b.registry.Operations[index])
 	}
-	b.ArrivalCount, b.usedIndexes = 0, b.usedIndexes[:0]
+	b.ArrivalCount, b.HoldArrivalCount, b.usedIndexes = 0, 0, b.usedIndexes[:0]
 }
 
 func (c *operationCounts) observeLatency(latency time.Duration, count uint32) {

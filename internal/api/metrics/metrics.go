@@ -49,7 +49,10 @@ type Registry struct {
 	Checkouts Operation
 	// CheckoutArrivals counts the same checkouts before they are answered, which in an outage is seconds later.
 	CheckoutArrivals atomic.Uint64
-	// AbandonedCheckouts counts those that ended as unavailable after their clients had left.
+	// Holds and HoldArrivals are the same for holds.
+	Holds        Operation
+	HoldArrivals atomic.Uint64
+	// AbandonedCheckouts counts the checkouts and holds that ended as unavailable after their clients had left.
 	AbandonedCheckouts atomic.Uint64
 	HotSKUs            HotSKUs
 }

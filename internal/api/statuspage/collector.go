@@ -27,8 +27,6 @@ const (
 	maxRefreshWait = 300 * time.Millisecond
 	maxPollCount   = 64
 	maxReportSize  = 1 << 20
-	// rateWindow is the least time between the two reports of a rate. A slow cluster decides its checkouts in bursts.
-	rateWindow = 3 * time.Second
 	// A report expires after this many poll intervals.
 	maxReportAgeIntervals = 10
 )
@@ -89,10 +87,13 @@ type nodeState struct {
 	reports   []*Report
 	updatedAt time.Time
 	err       error
+	rates     rateHistory
 }
 
 // addReport keeps the fewest reports that span rateWindow.
 func (n *nodeState) addReport(report *Report) {
+	n.rates.addReport(report, n.err != nil)
+	n.err = nil
 	if latest := n.getLatest(); latest != nil && report.UptimeMilliseconds < latest.UptimeMilliseconds {
 		n.reports = nil
 	}
@@ -100,6 +101,12 @@ func (n *nodeState) addReport(report *Report) {
 	for len(n.reports) > 2 && report.UptimeMilliseconds-n.reports[1].UptimeMilliseconds >= rateWindow.Milliseconds() {
 		n.reports = slices.Delete(n.reports, 0, 1)
 	}
+}
+
+// addFailure takes the time since the previous poll ended.
+func (n *nodeState) addFailure(err error, duration time.Duration) {
+	n.rates.addFailure(duration)
+	n.reports, n.err = nil, err
 }
 
 // getLatest returns nil if there is no report.
@@ -113,10 +120,13 @@ func (n *nodeState) getLatest() *Report {
 // NewCollector returns an idle Collector.
 func NewCollector(options Options) *Collector {
 	nodeCount := len(options.Config.Nodes)
-	reports := &cache{nodes: make([]nodeState, nodeCount)}
-	if options.Previous != nil && len(options.Previous.nodes) == nodeCount {
+	reports := new(cache)
+	if options.Previous != nil {
 		reports = options.Previous.cache
 	}
+	reports.mutex.Lock()
+	reports.nodes = append(reports.nodes, make([]nodeState, max(nodeCount-len(reports.nodes), 0))...) // A node keeps its index.
+	reports.mutex.Unlock()
 	options.Previous = nil // Otherwise each reload would retain all earlier ones.
 	return &Collector{
 		options: options, cache: reports,
@@ -134,7 +144,7 @@ func NewCollector(options Options) *Collector {
 func (c *Collector) GetOverview() *Overview {
 	waitForRefresh(c.startPolls(time.Now()))
 	c.mutex.Lock()
-	overview := summarize(c.options.Config, c.options.Node, c.nodes)
+	overview := summarize(c.options.Config, c.options.Node, c.nodes[:len(c.options.Config.Nodes)])
 	c.mutex.Unlock()
 	waitForRefresh(c.startStockRefresh(overview.HotSKUs, time.Now()))
 	c.attachStock(overview.HotSKUs, time.Now())
@@ -153,10 +163,10 @@ func (c *Collector) startPolls(now time.Time) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var polls sync.WaitGroup
-	for i := range c.nodes {
+	for i := range c.options.Config.Nodes {
 		node := &c.nodes[i]
 		if now.Sub(node.updatedAt) > maxReportAgeIntervals*c.pollInterval {
-			node.reports = nil
+			node.reports, node.rates = nil, rateHistory{}
 		}
 		switch {
 		case c.options.Config.Nodes[i].IsRetired:
@@ -185,12 +195,12 @@ func (c *Collector) pollNode(index int, semaphore chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := &c.nodes[index]
-	node.err, node.updatedAt, node.isRunning = err, time.Now(), false
 	if err != nil {
-		node.reports = nil
+		node.addFailure(err, time.Since(node.updatedAt))
 	} else {
 		node.addReport(report)
 	}
+	node.updatedAt, node.isRunning = time.Now(), false
 }
 
 var errUnauthorized = errors.New("the node refused the admin token")

@@ -22,7 +22,7 @@ type Overview struct {
 	// HasRates is false until a node has sent two reports.
 	HasRates bool `json:"has_rates"`
 	// CommitRate is counted by the order groups, so it includes the checkouts whose requests timed out first.
-	// The other rates count requests, retries included.
+	// The other rates count the requests for checkouts and holds, retries included.
 	CommitRate     float64            `json:"commit_rate"`
 	ArrivalRate    float64            `json:"arrival_rate"`
 	WrongTokenRate float64            `json:"wrong_token_rate"`
@@ -37,6 +37,8 @@ type Overview struct {
 	Nodes          []NodeOverview          `json:"nodes"`
 	Topology       TopologyOverview        `json:"topology"`
 	abandonedRate  float64
+	// leaderlessRetiredGroups has the names of the retired order groups that cannot serve their events.
+	leaderlessRetiredGroups []string
 }
 
 // LatencyBucket is the rate of checkouts between the previous bucket's bound and this one's.
@@ -81,6 +83,8 @@ type NodeOverview struct {
 	State    string   `json:"state"`
 	Problems []string `json:"problems"`
 	IsSpare  bool     `json:"spare"`
+	// IsStandby means that all of the node's groups are retired, or have yet to serve.
+	IsStandby bool `json:"standby"`
 	// Release is empty unless the node has reported.
 	Release string `json:"release"`
 	// LedGroups describes the groups that the node leads.
@@ -98,7 +102,8 @@ const (
 
 func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Overview {
 	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}, OutcomeClasses: map[string]outcomeClass{}}
-	overview.Topology = summarizeTopology(config)
+	overview.Topology = summarizeTopology(config, nodes)
+	overview.leaderlessRetiredGroups = listLeaderlessRetiredGroups(config.Layout, nodes)
 	for _, bound := range metrics.LatencyBounds {
 		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
 	}
@@ -120,14 +125,16 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 		}
 		activeNodes = append(activeNodes, node)
 		ledGroups, latest := groupsByLeader[config.Nodes[i].Name], node.getLatest()
-		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], config.IsSpare(config.Nodes[i]), &node, ledGroups))
+		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config, config.Nodes[i], &node, ledGroups))
+		for _, interval := range node.rates.intervals {
+			overview.addRates(interval.previous, interval.latest, sumDurations(node.rates.intervals), ledGroups)
+		}
 		if latest == nil {
 			continue
 		}
 		for _, hot := range latest.HotSKUs {
 			skuRates[hot.SKU] += hot.LinesPerSecond
 		}
-		overview.addRates(node.reports[0], latest, ledGroups)
 	}
 	for _, hot := range metrics.RankSKUs(skuRates)[:min(len(skuRates), hotSKUCount)] {
 		overview.HotSKUs = append(overview.HotSKUs, HotSKU{HotSKU: hot})
@@ -138,35 +145,10 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 	return overview
 }
 
-// addRates uses the node's own uptime as the clock, so that neither network delay nor a restart distorts a rate.
-func (o *Overview) addRates(previous, latest *Report, ledGroups nameSet) {
-	seconds := float64(latest.UptimeMilliseconds-previous.UptimeMilliseconds) / 1000
-	if seconds <= 0 {
-		return
-	}
-	computeRate := func(before, after uint64) float64 { return float64(after-min(before, after)) / seconds }
-	for outcome, count := range latest.Outcomes {
-		o.OutcomeRates[outcome] += computeRate(previous.Outcomes[outcome], count)
-		o.OutcomeClasses[outcome] = classifyOutcome(outcome)
-	}
-	for group := range ledGroups {
-		if before, after := previous.findReplica(group), latest.findReplica(group); before != nil && after != nil {
-			o.CommitRate += computeRate(before.CommittedCheckouts, after.CommittedCheckouts)
-		}
-	}
-	o.HasRates = true
-	o.abandonedRate += computeRate(previous.Abandoned, latest.Abandoned)
-	o.ArrivalRate += computeRate(previous.Arrivals, latest.Arrivals)
-	o.WrongTokenRate += computeRate(previous.WrongTokens, latest.WrongTokens)
-	o.ShedBatchRate += computeRate(previous.ShedBatches, latest.ShedBatches)
-	o.ReplayRate += computeRate(previous.Replays, latest.Replays)
-	for i, count := range latest.LatencyBuckets {
-		o.Latency[i].Rate += computeRate(previous.LatencyBuckets[i], count)
-	}
-}
-
-func (o *Overview) summarizeNode(node config.Node, isSpare bool, state *nodeState, ledGroups nameSet) NodeOverview {
-	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: up, IsSpare: isSpare}
+func (o *Overview) summarizeNode(clusterConfig *config.Config, node config.Node, state *nodeState, ledGroups nameSet) NodeOverview {
+	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: up, IsSpare: clusterConfig.IsSpare(node)}
+	groups := clusterConfig.Layout.ListHostedGroups(node.ID)
+	overview.IsStandby = len(groups) > 0 && !slices.ContainsFunc(groups, func(group *layout.Group) bool { return group.State == layout.ActiveGroup })
 	if len(ledGroups) > 0 {
 		overview.LedGroups = o.describeGroups(ledGroups)
 	}
@@ -190,6 +172,8 @@ func (o *Overview) setNodeStates(probes *probeSummary) {
 	for i := range o.Nodes {
 		if node := &o.Nodes[i]; probes.cutNodes[node.Name] {
 			node.State = cutOff
+		} else if probes.lateNodes[node.Name] {
+			node.State = degraded
 		}
 	}
 }
@@ -272,6 +256,23 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 		overview.hasProblem = slices.ContainsFunc(best.Problems, func(problem control.Problem) bool { return !problem.IsRepaired })
 	}
 	return overview
+}
+
+// listLeaderlessRetiredGroups waits for two polls of each member, since a failover is no fault.
+func listLeaderlessRetiredGroups(groupLayout *layout.Layout, nodes []nodeState) (names []string) {
+	for _, group := range groupLayout.Groups {
+		mayHaveLeader := func(member layout.NodeID) bool {
+			node := &nodes[member]
+			return node.err == nil && len(node.reports) < 2 || slices.ContainsFunc(node.reports, func(report *Report) bool {
+				replica := report.findReplica(group.Name)
+				return replica != nil && replica.Leader != ""
+			})
+		}
+		if group.State == layout.RetiredGroup && group.Kind == layout.Order && !slices.ContainsFunc(group.Members[:], mayHaveLeader) {
+			names = append(names, group.Name)
+		}
+	}
+	return names
 }
 
 func isUnableToWrite(status *control.Status) bool {

@@ -43,8 +43,8 @@ func TestOverviewDuringPartitionAndRestart(t *testing.T) {
 		{err: errors.New("timeout")},
 		{},
 	})
-	if actual := overview.OutcomeRates["ok"]; actual != 10 {
-		t.Errorf("expected only n0's rate of 10, got %v", actual)
+	if actual := overview.OutcomeRates["ok"]; actual != 20 {
+		t.Errorf("expected n0's rate of 10 and that of n1 since its restart, 10, got %v", actual)
 	}
 	if expected := (GroupOverview{Group: "g", Kind: "order", Leader: "n3", ReportingReplicas: 3, InDoubt: 7}); overview.Groups[0] != expected {
 		t.Errorf("expected %+v, got %+v", expected, overview.Groups[0])

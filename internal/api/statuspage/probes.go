@@ -32,18 +32,22 @@ const (
 type probeSummary struct {
 	probingNodeCount          int
 	cutNodes, unwritableNodes nameSet
-	failedGroups              [failureCauseCount]nameSet
+	// lateNodes have a late probe of a group that answers most nodes, as in the first seconds of a cut.
+	lateNodes    nameSet
+	failedGroups [failureCauseCount]nameSet
 	// downShare estimates the share of one-line checkouts that need a failed group other than a lateGroup.
 	downShare float64
 }
 
 func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
-	s := &probeSummary{cutNodes: o.findCutNodes(nodes), unwritableNodes: nameSet{}}
+	s := &probeSummary{cutNodes: o.findCutNodes(nodes), unwritableNodes: nameSet{}, lateNodes: nameSet{}}
 	causes := o.listPossibleCauses(s.cutNodes)
 	for cause := range s.failedGroups {
 		s.failedGroups[cause] = nameSet{}
 	}
 	var probes []control.Probe
+	var probingNodes []string
+	answerCounts := map[string]int{}
 	for i, node := range nodes {
 		report := node.getLatest()
 		if report == nil {
@@ -54,7 +58,19 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 			continue
 		}
 		s.probingNodeCount++
-		probes = append(probes, report.Readiness...)
+		for _, probe := range report.Readiness {
+			if _, isActive := causes[probe.Group]; !isActive { // The node has another epoch.
+				continue
+			}
+			probe.FailedParticipants = slices.DeleteFunc(slices.Clone(probe.FailedParticipants), func(group string) bool {
+				_, isActive := causes[group]
+				return !isActive
+			})
+			probes, probingNodes = append(probes, probe), append(probingNodes, o.Nodes[i].Name)
+			if probe.IsAnswered {
+				answerCounts[probe.Group]++
+			}
+		}
 	}
 	// Where a node has no answer from a healthy order group, another node's answer may name a participant that is down.
 	explainedProbes := map[string]control.Probe{}
@@ -63,11 +79,16 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 			explainedProbes[probe.Group] = probe
 		}
 	}
-	for _, probe := range probes {
-		if explained, isExplained := explainedProbes[probe.Group]; isExplained && !probe.IsAnswered && causes[probe.Group] == lateGroup {
-			probe = explained
+	for i, probe := range probes {
+		explained, isExplained := explainedProbes[probe.Group]
+		switch isLate := !probe.IsAnswered && causes[probe.Group] == lateGroup; {
+		case isLate && isExplained:
+			s.addProbe(explained, causes)
+		case isLate && answerCounts[probe.Group] > s.probingNodeCount/2:
+			s.lateNodes[probingNodes[i]] = true
+		default:
+			s.addProbe(probe, causes)
 		}
-		s.addProbe(probe, causes)
 	}
 	s.downShare /= float64(max(len(probes), 1))
 	return s
@@ -176,6 +197,10 @@ func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
 		causes = append(causes, "About "+formatShare(probes.downShare)+" of checkouts need a group that is down, if carts have one line and SKUs are equally popular.")
 	}
 	addCause(lateGroup, fmt.Sprintf("Probes get no commit within %d ms from ", clientTimeoutMilliseconds), ". Check the network's delay and loss, the disks and the CPUs.")
+	if len(probes.lateNodes) > 0 {
+		causes = append(causes, fmt.Sprintf("Probes from %s get no answer within %d ms, although most nodes get one. Check the network links and the CPUs there.",
+			o.describeNodes(probes.lateNodes), clientTimeoutMilliseconds))
+	}
 	return causes
 }
 

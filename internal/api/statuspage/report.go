@@ -14,7 +14,7 @@ import (
 // reportedSKUCount exceeds hotSKUCount, because the nodes' rankings differ.
 const reportedSKUCount = 2 * hotSKUCount
 
-// Report is the body of GET /v1/stats: one node's status and its checkout counters since it started.
+// Report is the body of GET /v1/stats: one node's status and its counters of checkouts and holds since it started.
 type Report struct {
 	Status             control.Status    `json:"status"`
 	UptimeMilliseconds int64             `json:"uptime_ms"`
@@ -24,6 +24,12 @@ type Report struct {
 	WrongTokens uint64            `json:"wrong_tokens"`
 	ShedBatches uint64            `json:"shed_batches"`
 	Outcomes    map[string]uint64 `json:"outcomes"`
+	// Holds counts the created holds. Outcomes has the others, so that its "ok" counts orders.
+	Holds uint64 `json:"holds"`
+	// Epoch is that of the node's topology.
+	Epoch uint64 `json:"epoch"`
+	// HasLeaderCheckouts is false in a release that lacks control.GroupStatus.LeaderCheckouts.
+	HasLeaderCheckouts bool `json:"has_leader_checkouts"`
 	// Abandoned counts the checkouts in Outcomes["unavailable"] whose clients stopped waiting.
 	Abandoned      uint64               `json:"abandoned"`
 	Replays        uint64               `json:"replays"`
@@ -32,20 +38,28 @@ type Report struct {
 }
 
 // NewReport reads a node's registry.
-func NewReport(readiness control.Readiness, status control.Status, registry *metrics.Registry, uptime time.Duration) *Report {
+func NewReport(readiness control.Readiness, status control.Status, epoch uint64, registry *metrics.Registry, uptime time.Duration) *Report {
 	report := &Report{
-		Readiness: readiness, Abandoned: registry.AbandonedCheckouts.Load(), Arrivals: registry.CheckoutArrivals.Load(),
+		Readiness: readiness, Abandoned: registry.AbandonedCheckouts.Load(), Arrivals: registry.CheckoutArrivals.Load() + registry.HoldArrivals.Load(),
 		Status: status, UptimeMilliseconds: uptime.Milliseconds(), Outcomes: map[string]uint64{},
-		Replays: registry.Checkouts.Replays.Load(), LatencyBuckets: registry.Checkouts.Latency.LoadBuckets(),
+		Epoch: epoch, HasLeaderCheckouts: true, Holds: registry.Holds.Outcomes[schema.OK].Load(),
+		Replays: registry.Checkouts.Replays.Load() + registry.Holds.Replays.Load(), LatencyBuckets: registry.Checkouts.Latency.LoadBuckets(),
 		HotSKUs: registry.HotSKUs.ListTop(reportedSKUCount, time.Now()),
 	}
+	for i, count := range registry.Holds.Latency.LoadBuckets() {
+		report.LatencyBuckets[i] += count
+	}
 	for outcome := range render.OutcomeCount {
-		if count := registry.Checkouts.Outcomes[outcome].Load(); count > 0 {
+		count := registry.Checkouts.Outcomes[outcome].Load()
+		if outcome != render.Outcome(schema.OK) {
+			count += registry.Holds.Outcomes[outcome].Load()
+		}
+		if count > 0 {
 			report.Outcomes[outcome.String()] = count
 		}
 	}
 	for _, operation := range registry.Operations {
-		if operation.Name == "checkout" || operation.Name == "checkout_batch" {
+		if operation.Name == "checkout" || operation.Name == "checkout_batch" || operation.Name == "hold" {
 			report.WrongTokens += operation.Outcomes[render.Unauthorized].Load() + operation.Outcomes[render.Forbidden].Load()
 		}
 		if operation.Name == "checkout_batch" {

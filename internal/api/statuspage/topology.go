@@ -12,14 +12,21 @@ type TopologyOverview struct {
 	ClusterVersion version.Version `json:"cluster_version"`
 	Operations     []string        `json:"operations"`
 	RetiredNodes   []string        `json:"retired_nodes"`
+	// missedEpoch is a later epoch that another node has had for rateWindow, or 0.
+	missedEpoch uint64
 }
 
-func summarizeTopology(config *config.Config) TopologyOverview {
+func summarizeTopology(config *config.Config, nodes []nodeState) TopologyOverview {
 	topology := config.GetTopology()
 	overview := TopologyOverview{Epoch: topology.Epoch, ClusterVersion: topology.ClusterVersion, Operations: config.DescribeOperations()}
 	for _, node := range config.Nodes {
 		if node.IsRetired {
 			overview.RetiredNodes = append(overview.RetiredNodes, node.Name)
+		}
+	}
+	for _, node := range nodes {
+		if len(node.reports) > 2 && node.reports[0].Epoch > topology.Epoch {
+			overview.missedEpoch = max(overview.missedEpoch, node.reports[0].Epoch)
 		}
 	}
 	return overview

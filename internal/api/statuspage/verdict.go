@@ -74,6 +74,10 @@ func (o *Overview) buildVerdict(probes *probeSummary) Verdict {
 	measured := o.measureTraffic()
 	verdict := Verdict{Causes: slices.Concat(o.listProbeCauses(probes), o.listTrafficCauses(measured), o.listInDoubtCauses()), Warnings: o.listWarnings()}
 	switch {
+	case o.Topology.missedEpoch > 0: // Its groups and nodes may be the wrong ones.
+		verdict = Verdict{State: pending, Headline: "Unknown whether checkouts work", Causes: []string{fmt.Sprintf(
+			"Node %s has topology epoch %d, but others have %d, so it may be cut off, and this page is out of date. Open it at another node.",
+			o.Node, o.Topology.Epoch, o.Topology.missedEpoch)}}
 	case probes.probingNodeCount == 0:
 		verdict.State, verdict.Headline = pending, "Checking whether checkouts work"
 	case len(verdict.Causes) == 0:
@@ -127,6 +131,8 @@ func (o *Overview) describeWithoutDecisions(probes *probeSummary, measured traff
 		return failing, "Checkouts fail"
 	case len(probes.failedGroups[lateGroup]) > 0:
 		return impaired, fmt.Sprintf("Checkouts may fail or take longer than %d ms", clientTimeoutMilliseconds)
+	case len(probes.lateNodes) > 0:
+		return impaired, fmt.Sprintf("Checkouts may fail or take longer than %d ms at %s", clientTimeoutMilliseconds, o.describeNodes(probes.lateNodes))
 	case slices.ContainsFunc(o.Groups, func(group GroupOverview) bool { return group.Kind == layout.Order.String() && group.isStuck() }):
 		return failing, "Checkouts fail"
 	case len(o.listInDoubtCauses()) > 0:
@@ -195,6 +201,9 @@ func (o *Overview) listWarnings() (warnings []string) {
 	if len(unreachableNodes) > 0 {
 		warnings = append(warnings, fmt.Sprintf("Node %s cannot reach %s. Those figures are missing; in a partition, open this page on the other side too.",
 			o.Node, o.describeNodes(unreachableNodes)))
+	}
+	if groups := appendNamedList(nil, "retired group", o.leaderlessRetiredGroups); len(groups) > 0 {
+		warnings = append(warnings, "No leader is known for "+groups[0]+", so consumers cannot finish those events. Run the members until retired_group_retention ends.")
 	}
 	if o.WrongTokenRate > 0 {
 		warnings = append(warnings, fmt.Sprintf("%.1f checkout requests/s are refused for a missing or wrong token.", o.WrongTokenRate))

@@ -104,7 +104,11 @@ func (r *Replica) publishStatus() {
 		r.status.Problems = reporter.ListProblems()
 	}
 	if counter, isCounter := r.machine.(CheckoutCounter); isCounter {
-		r.status.CommittedCheckouts = counter.CountCheckouts()
+		previousCount := r.status.CommittedCheckouts
+		if r.status.CommittedCheckouts = counter.CountCheckouts(); r.proposer != nil && r.proposer == r.publishedProposer {
+			r.status.LeaderCheckouts += r.status.CommittedCheckouts - previousCount
+		}
+		r.publishedProposer = r.proposer
 		r.status.ExpiredHolds, r.status.LateExpiries = counter.CountExpiries()
 	}
 	if r.status.IsStandby, r.status.ImportedCount = r.IsStandby(), 0; r.status.IsStandby {

@@ -57,6 +57,8 @@ type GroupStatus struct {
 	SnapshotCount int `json:"snapshot_count"`
 	// CommittedCheckouts counts the orders that the replica has applied since the process started.
 	CommittedCheckouts uint64 `json:"committed_checkouts,omitzero"`
+	// LeaderCheckouts counts those that it has applied as the leader, which excludes its catch-up.
+	LeaderCheckouts uint64 `json:"leader_checkouts,omitzero"`
 	// ExpiredHolds counts the holds that the replica has expired as the leader since the process started, and LateExpiries
 	// those of them that ended more than 1 s after their expires_at.
 	ExpiredHolds uint64 `json:"expired_holds,omitzero"`

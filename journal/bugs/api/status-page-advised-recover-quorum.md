@@ -4,4 +4,5 @@
 - **Cause:** the page listed the state of every replica. A resize's new group starts on empty disks, whose wait has that advice, and a retired group ends without a leader. Only active groups had a name.
 - **Fix:** like `status`, the page reports the states of active groups only. A problem of any other group is still listed, now with its name.
 - **Test:** `TestGroupsThatDoNotServeDegradeNoNode`.
-- **Open:** the page's rates, and its other faults.
+
+The page's other faults are in [their own entry](status-page-false-rates.md).

@@ -4,7 +4,7 @@
  * @typedef {{max_ms: number | null, rate: number}} LatencyBucket
  * @typedef {{sku: string, lines_per_second: number, stock: {min: number, max: number} | null}} HotSKU
  * @typedef {{group: string, kind: string, leader: string, reporting_replicas: number, in_doubt: number, oldest_in_doubt_ms: number}} Group
- * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], spare: boolean, release: string, led_groups: string}} ClusterNode
+ * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], spare: boolean, standby: boolean, release: string, led_groups: string}} ClusterNode
  * @typedef {{epoch: number, cluster_version: number, operations: string[], retired_nodes: string[]}} Topology
  * @typedef {{state: string, headline: string, causes: string[], warnings: string[]}} Verdict
  * @typedef {{node: string, verdict: Verdict, has_rates: boolean, commit_rate: number, arrival_rate: number,
@@ -18,7 +18,8 @@ const CLIENT_TIMEOUT_MS = 500;
 const HISTORY_SECONDS = 120;
 // Samples that are further apart are not joined, so that the chart shows the gap.
 const MAX_SAMPLE_GAP_SECONDS = 2.5;
-const TOKEN_PATTERN = /^[!-~]+$/;
+// A node refuses a longer header without an answer that the page could read.
+const TOKEN_PATTERN = /^[!-~]{1,4096}$/;
 const TOKEN_STORAGE_KEY = "checkoutdb-admin-token";
 const NODE_STATE_ORDER = ["unreachable", "cut-off", "degraded", "pending", "up"];
 
@@ -159,10 +160,11 @@ function renderZones({ nodes }) {
     card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes healthy`;
     members.sort((a, b) => NODE_STATE_ORDER.indexOf(a.state) - NODE_STATE_ORDER.indexOf(b.state));
     card.children[1].replaceChildren(...members.map((node) => {
-      const details = [node.spare && "spare", node.state !== "up" && node.state.replace("-", " "), ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
+      const details = [node.spare && "spare", node.standby && "no active group", node.state !== "up" && node.state.replace("-", " "), ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
       return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
     }));
   });
+  for (const card of [...getElement("zones").children].slice(zones.length)) card.remove();
 }
 
 /** @param {string} term @param {string[]} lines @param {string} [className] */
@@ -219,6 +221,7 @@ function setToken(token) {
   clearVerdict();
   clearTimeout(pollTimer);
   if (token) void pollOverview(token);
+  else getElement("token").focus();
 }
 
 /** @param {string} token */
@@ -257,9 +260,12 @@ getElement("sign-in").addEventListener("submit", (event) => {
   const token = input.value.trim().replace(/^\p{Quotation_Mark}\s*(.*?)\s*\p{Quotation_Mark}$/u, "$1");
   input.value = "";
   const isValid = TOKEN_PATTERN.test(token);
-  showError(isValid ? "" : "That is not a token: a token has only ASCII letters, digits and punctuation. Copy it from admin.token again.");
-  if (isValid) setToken(token);
+  showError(isValid ? "" : "That is not a token: a token has at most 4,096 ASCII letters, digits and punctuation. Copy it from admin.token again.");
+  setToken(isValid ? token : null);
 });
-getElement("sign-out").addEventListener("click", () => setToken(null));
+getElement("sign-out").addEventListener("click", () => {
+  setToken(null);
+  showError("");
+});
 document.addEventListener("visibilitychange", () => document.hidden && clearVerdict());
 setToken(sessionStorage.getItem(TOKEN_STORAGE_KEY));
