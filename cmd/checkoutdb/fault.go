@@ -194,7 +194,7 @@ func (c *healCommand) Run(ctx context.Context, injector *devcluster.Injector) er
 		return injector.HealNetwork(ctx)
 	}
 	// Only a supervisor throttles, so there is nothing to end without one.
-	err := throttleCPU(ctx, injector, 100, injector.ListNodes())
+	err := throttleCPU(ctx, injector, 100, nil)
 	if err != nil && !errors.Is(err, devcluster.ErrNoSupervisor) {
 		return err
 	}

@@ -75,7 +75,7 @@ func (j *Injector) ListOtherNodes(names ...string) []string {
 }
 
 // SelectNodes returns the sorted names of the nodes that match any selector: NAME, zone:ZONE, database:order,
-// database:payment, group:GROUP, leader:GROUP or all.
+// database:payment, group:GROUP, leader:GROUP or all. Only its NAME selects a retired node.
 func (j *Injector) SelectNodes(ctx context.Context, selectors ...string) ([]string, error) {
 	j.followTopology(ctx)
 	var names []string
@@ -95,11 +95,11 @@ func (j *Injector) SelectNodes(ctx context.Context, selectors ...string) ([]stri
 func (j *Injector) resolveSelector(ctx context.Context, selector string) ([]string, error) {
 	switch prefix, value, _ := strings.Cut(selector, ":"); {
 	case selector == "all":
-		return j.ListNodes(), nil
+		return j.filterNodes(func(node config.Node) bool { return !node.IsRetired }), nil
 	case prefix == "zone":
-		return j.filterNodes(func(node config.Node) bool { return node.Zone == value }), nil
+		return j.filterNodes(func(node config.Node) bool { return !node.IsRetired && node.Zone == value }), nil
 	case prefix == "database":
-		return j.filterNodes(func(node config.Node) bool { return node.Role == value }), nil
+		return j.filterNodes(func(node config.Node) bool { return !node.IsRetired && node.Role == value }), nil
 	case prefix == "group":
 		group, err := j.GetConfig().FindGroup(value)
 		if err != nil {
@@ -217,7 +217,8 @@ func (j *Injector) updateFaults(ctx context.Context, names []string, update faul
 	if j.supervisor == nil {
 		err = operator.RunInParallel(names, func(name string) error {
 			err := j.sendUpdates(ctx, name, update)
-			if errors.Is(err, syscall.ECONNREFUSED) {
+			// A retired machine may still run, but commands refuse its key.
+			if node, _ := j.GetConfig().FindNode(name); errors.Is(err, syscall.ECONNREFUSED) || err != nil && node.IsRetired {
 				downCount.Add(1)
 				return nil
 			}

@@ -85,6 +85,9 @@ func (c *Cluster) executeRequest(ctx context.Context, request Request) error {
 		}
 		return c.WaitForListeners(ctx, request.Nodes...)
 	case ActionThrottleCPU:
+		if len(request.Nodes) == 0 { // The topology can have nodes that this process has never started.
+			request.Nodes = c.ListNodes()
+		}
 		return c.ThrottleCPU(request.CPUPercent, request.Nodes...)
 	case ActionSaveDisk:
 		return c.SaveDisk(request.Nodes...)
