@@ -86,6 +86,32 @@ func TestStatusGatesRollingRebootWhileAnotherNodeIsDead(t *testing.T) {
 	c.checkHistory()
 }
 
+func TestRollingRestartHaltsAtNodeThatFailsToStart(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RequireCommand("status", "--wait", "2m", "--can-stop", "order-1", "--require-up", "")
+	c.RequireNoError(c.Stop("order-1"))
+	c.RequireCommand("status", "--wait", "2m", "--can-stop", "order-2")
+	requireCommandError(t, c, "node order-1 is not up", "status", "--can-stop", "order-2", "--require-up", "order-1")
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, "order-1"))
+	c.RequireCommand("status", "--wait", "2m", "--can-stop", "order-2", "--require-up", "order-1")
+}
+
+func TestStatusWaitsForSpareThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{SpareOrderNodeCount: 1})
+	c.RequireNoError(c.Isolate(t.Context(), "spare-order-1"))
+	clustertest.WaitUntil(t, "status fails, and names the spare", func() error {
+		output, err := c.RunCommand("status", "--wait", "2s")
+		if err == nil || !strings.Contains(output, "0/1 spares up") || !strings.Contains(output, "a probe from node spare-order-1 fails") {
+			return fmt.Errorf("the error is %w, and the output:\n%s", err, output)
+		}
+		return nil
+	})
+	c.RequireNoError(c.Heal(t.Context()))
+	c.RequireCommand("status", "--wait", "2m")
+}
+
 func TestFollowerThatItsSetDoesNotHearIsNotReadyToVote(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

@@ -11,10 +11,11 @@ import (
 
 type statusCommand struct {
 	configFlag
-	JSON    bool          `help:"Print every node, group and replica as JSON."`
-	All     bool          `help:"List every node and group of a large cluster instead of a summary."`
-	Wait    time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up without a problem and every replica votes, or for the condition of --can-stop, and fail after this time."`
-	CanStop []string      `placeholder:"NAME" help:"Succeed only if every group keeps a quorum without these nodes, and all other running members vote and have caught up. Dead machines are tolerated. Use it before each step of a rolling restart."`
+	JSON      bool          `help:"Print every node, group and replica as JSON."`
+	All       bool          `help:"List every node and group of a large cluster instead of a summary."`
+	Wait      time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up without a problem and every replica votes, or for the condition of --can-stop, and fail after this time."`
+	CanStop   []string      `placeholder:"NAME" help:"Succeed only if every group keeps a quorum without these nodes, and all other running members vote and have caught up. Dead machines are tolerated. Use it before each step of a rolling restart."`
+	RequireUp []string      `placeholder:"NAME" help:"Also require that these nodes answer. With --can-stop, name the nodes that a rolling restart has restarted, so that it halts at one that fails to start."`
 }
 
 func (*statusCommand) Help() string {
@@ -26,9 +27,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range c.CanStop {
-		if _, err := client.Config.FindNode(name); err != nil {
-			return fmt.Errorf("--can-stop: %w", err)
+	for flag, names := range map[string][]string{"--can-stop": c.CanStop, "--require-up": c.RequireUp} {
+		for _, name := range names {
+			if _, err := client.Config.FindNode(name); err != nil {
+				return fmt.Errorf("%s: %w", flag, err)
+			}
 		}
 	}
 	var report *operator.Report
@@ -55,6 +58,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func (c *statusCommand) checkReport(ctx context.Context, client *operator.Client, report *operator.Report) (err error) {
+	if err := report.CheckReachable(c.RequireUp); err != nil {
+		return err
+	}
 	switch {
 	case len(c.CanStop) > 0:
 		return client.CheckCanStop(ctx, report, c.CanStop)
@@ -65,6 +71,9 @@ func (c *statusCommand) checkReport(ctx context.Context, client *operator.Client
 	}
 	if err == nil {
 		err = client.CheckPaths(ctx, report)
+	}
+	if err == nil && c.Wait > 0 {
+		err = client.CheckSpares(ctx, report)
 	}
 	return errors.Join(err, report.CheckRetiredGroups())
 }

@@ -26,6 +26,16 @@ func (c *Client) CheckCanStop(ctx context.Context, report *Report, names []strin
 	})
 }
 
+// CheckReachable returns an error unless the named nodes have answered. No other check tells one that fails to start from a dead one.
+func (r *Report) CheckReachable(names []string) error {
+	for _, node := range r.Nodes {
+		if node.Error != "" && slices.Contains(names, node.Name) {
+			return fmt.Errorf("node %s is not up: %s", node.Name, node.Error)
+		}
+	}
+	return nil
+}
+
 func (r *Report) checkQuorumsWithout(names []string) error {
 	if err := r.CheckLeaders(); err != nil {
 		return err

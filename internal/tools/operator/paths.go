@@ -46,6 +46,19 @@ func (c *Client) CheckPaths(ctx context.Context, report *Report) error {
 	return err
 }
 
+// CheckSpares is CheckPaths for the spares that answer. One that is cut off cannot replace a member.
+func (c *Client) CheckSpares(ctx context.Context, report *Report) error {
+	for i, node := range report.Nodes {
+		if node.IsSpare && node.Error == "" {
+			if err := c.checkPathsFrom(ctx, report, i); err != nil {
+				report.Nodes[i].isCutOff = true
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // checkPathsFrom uses the probes of report.Nodes[index].
 func (c *Client) checkPathsFrom(ctx context.Context, report *Report, index int) error {
 	waitContext, cancel := context.WithTimeoutCause(ctx, pathTimeout, fmt.Errorf("probed for %s", pathTimeout))

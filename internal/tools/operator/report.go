@@ -47,6 +47,8 @@ type NodeReport struct {
 	StorageError string             `json:"storage_error,omitempty"`
 	Disk         *control.DiskSpace `json:"disk,omitempty"`
 	Problems     []control.Problem  `json:"problems,omitempty"`
+	// isCutOff is set by CheckSpares.
+	isCutOff bool
 }
 
 // listProblems describes the node's repaired problems, or its other problems.

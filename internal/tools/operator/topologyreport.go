@@ -41,7 +41,7 @@ func (r *Report) formatTopology() string {
 	var spareCount, runningCount int
 	for _, node := range r.Nodes {
 		if node.IsSpare {
-			if spareCount++; node.Error == "" {
+			if spareCount++; node.Error == "" && !node.isCutOff {
 				runningCount++
 			}
 		}
