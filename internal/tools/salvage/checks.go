@@ -21,18 +21,24 @@ func (r *salvageRun) checkClusters() error {
 			}
 		}
 	}
-	r.reference = r.sources[max(slices.IndexFunc(r.sources, func(s *source) bool { return s.description != nil }), 0)]
+	r.reference = r.sources[0]
+	if dumps := r.listDumps(); len(dumps) > 0 {
+		r.reference = dumps[0]
+	}
 	for _, s := range r.sources {
-		switch {
-		case s.isAncestor:
-		case s.manifest.ClusterID != r.reference.manifest.ClusterID:
+		if !s.isAncestor && s.manifest.ClusterID != r.reference.manifest.ClusterID {
 			return fmt.Errorf("%s is from cluster %s, but %s is from cluster %s; give only one cluster's dumps and backups, and the backup that it was restored from",
 				r.reference.name, r.reference.manifest.ClusterID, s.name, s.manifest.ClusterID)
-		case s.description != nil && !mergePlacements(r.reference.description, s.description):
-			return fmt.Errorf("%s and %s were dumped with cluster files that have different groups, or are from two histories with different resizes", r.reference.name, s.name)
 		}
 	}
 	return nil
+}
+
+// listDumps returns the preferred ones first.
+func (r *salvageRun) listDumps() []*source {
+	dumps := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool { return s.description == nil })
+	slices.SortStableFunc(dumps, func(a, b *source) int { return sortTrueFirst(a.isPreferred, b.isPreferred) })
+	return dumps
 }
 
 func (r *salvageRun) markAncestor(backupID uint64) {
@@ -99,7 +105,7 @@ func (r *salvageRun) markPreferredSources() error {
 			for _, c := range s.copies {
 				c.isPreferred = true
 			}
-			isFound = true
+			s.isPreferred, isFound = true, true
 		}
 		if !isFound {
 			return fmt.Errorf("--prefer has %q, which is not one of the values of --from", argument)

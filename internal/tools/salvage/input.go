@@ -23,6 +23,8 @@ const (
 	undecidedRowSection
 	// undecidedChargeSection has the schema.Charge of each checkout that a payment group has prepared, but no decision for.
 	undecidedChargeSection
+	// keylessTransferSection has the participant.StreamSummary.KeylessTransfers.
+	keylessTransferSection
 )
 
 // newInputKey keeps the items of a slot in the order of m.copies, and of their parts.
@@ -65,6 +67,9 @@ func (m *merger) sortInput(ctx context.Context) error {
 		for _, s := range m.streams[c] {
 			for _, charge := range s.UndecidedCharges {
 				m.input.add(newInputKey(charge.GetOrderID().Slot, index, undecidedChargeSection), charge.Append(nil))
+			}
+			for _, record := range s.KeylessTransfers {
+				m.input.add(newInputKey(record.GetOrderID().Slot, index, keylessTransferSection), record.Append(nil))
 			}
 			for _, record := range s.Undecided {
 				if len(record.Request) > 0 && !isCreation(&record) {
@@ -116,6 +121,8 @@ type attempt struct {
 	chargeRefunds map[schema.AttemptID]bool
 	// undecidedCharge is that of a payment group's prepare, or nil.
 	undecidedCharge []byte
+	// keylessTransfer is the request, without its key, of a transfer that an earlier release has prepared, or nil.
+	keylessTransfer []byte
 	// transferHolders are the participants' copies that store the transfer.
 	transferHolders []*groupCopy
 	isUndecided     bool
@@ -235,6 +242,10 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 	case undecidedChargeSection:
 		charge, _ := schema.DecodeCharge(item)
 		s.getAttempt(charge.Attempt).undecidedCharge = bytes.Clone(item)
+	case keylessTransferSection:
+		record, _ := schema.DecodeRecord(item)
+		s.getAttempt(record.Attempt).keylessTransfer = bytes.Clone(record.Request)
+		return s.request.Decode(record.Request)
 	case schema.RefundSection:
 		refund, _ := schema.DecodeRefundRow(item)
 		s.getAttempt(refund.Order.Attempt).addChargeRefund(refund.Attempt)

@@ -70,6 +70,8 @@ type history struct {
 	nodeName string
 	// preparedCreation is undecided in the dumps of its payment group, if it is set.
 	preparedCreation *write
+	// replacedGroup, if it is set, has a successor with the same slots and the first free ID.
+	replacedGroup *layout.Group
 }
 
 func (h *history) add(request schema.Request) *write {
@@ -353,6 +355,17 @@ func (h *history) writeDump(t *testing.T, writeCounts map[layout.GroupID]int, ed
 				edit(g, replica)
 			}
 			groups, description.Groups = append(groups, g), append(description.Groups, replica)
+		}
+	}
+	if h.replacedGroup != nil {
+		successor := *h.replacedGroup
+		successor.ID, successor.Name = layout.GroupID(len(description.Layout)), "successor"
+		description.Layout[h.replacedGroup.ID].State = layout.DeletedGroup
+		description.Layout = append(description.Layout, dump.Placement{Span: schema.NewGroupSpan(&successor), Members: []string{"n1"}, Step: 1, Cutover: layout.Cutover{ID: h.forkID}})
+		for i, g := range groups {
+			if g.group.ID == h.replacedGroup.ID {
+				g.group, description.Groups[i].ID = &successor, successor.ID
+			}
 		}
 	}
 	encoded, err := json.Marshal(description)

@@ -25,6 +25,8 @@ func (s *slotMerge) deriveFromRecords() {
 			s.reportVoidedCharge(a)
 		case a.undecidedCharge != nil && a.encoded == nil:
 			s.reportUndecidedCharge(a)
+		case a.keylessTransfer != nil && a.encoded == nil:
+			s.reportKeylessTransfer(a)
 		}
 	}
 }
@@ -64,6 +66,13 @@ func (s *slotMerge) reportUndecidedCharge(a *attempt) {
 	s.corrections.add(UndecidedCharge, Correction{CustomerID: string(charge.Customer), OrderID: a.id.String(), Amount: charge.Amount},
 		"the charge of %d for %q (order %s, authorization %q) was prepared, but no source has its decision, so there is no such order; check whether it was acknowledged",
 		charge.Amount, charge.Customer, a.id, charge.Authorization)
+}
+
+func (s *slotMerge) reportKeylessTransfer(a *attempt) {
+	keyless := &attempt{id: a.id}
+	_ = s.setRecord(keyless, &schema.Record{Attempt: a.id.Attempt, Request: a.keylessTransfer}) // addItem has decoded it.
+	s.corrections.add(UndecidedTransfer, s.newCorrection(keyless), "%s was prepared by an earlier release, which stored no key, and no source has its decision, "+
+		"so it is not applied; if it was acknowledged, send it again with its own key", s.describeRecord(keyless))
 }
 
 func (s *slotMerge) reportVoidedCharge(a *attempt) {

@@ -146,5 +146,8 @@ func (s *slotMerge) describeRecord(a *attempt) string {
 	if a.operation == schema.ReleaseHold {
 		return fmt.Sprintf("%s of the hold %s of %q", text, schema.HoldID(s.decodeRequest(a).Order), a.owner)
 	}
+	if len(a.key) == 0 {
+		return fmt.Sprintf("%s for %q", text, a.owner)
+	}
 	return fmt.Sprintf("%s for %q with the key %q", text, a.owner, a.key)
 }

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"fmt"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -10,16 +11,53 @@ import (
 // A group that a resize has retired is an old copy of its successors. Their logs are unrelated, so only the history that a
 // successor has inherited orders the two.
 
-// mergePlacements gives each group in reference the later of its two states. It returns false if the layouts contradict each other.
-func mergePlacements(reference, other *dump.Description) (isCompatible bool) {
+// mergeLayouts gives r.reference the latest layout of its history. Two histories use the same IDs for the groups of their own
+// resizes, so those of the history that is not preferred get new ones.
+func (r *salvageRun) mergeLayouts() error {
+	var others []*source
+	var groupCount int
+	for _, s := range r.listDumps() {
+		groupCount = max(groupCount, len(s.description.Layout))
+		switch index := findContradiction(r.reference.description, s.description); {
+		case index < 0:
+			mergePlacements(r.reference.description, s.description)
+		case s.description.Layout[index].Step == 0:
+			return fmt.Errorf("%s and %s were dumped with cluster files that have different groups", r.reference.name, s.name)
+		case s.isPreferred || !r.reference.isPreferred:
+			return fmt.Errorf("%w: %s and %s have different resizes; choose the dumps of one of them with --prefer", ErrTwoHistories, r.reference.name, s.name)
+		default:
+			for _, other := range others {
+				if findContradiction(other.description, s.description) >= 0 {
+					return fmt.Errorf("%s, %s and %s are from three histories with different resizes; leave one out", r.reference.name, other.name, s.name)
+				}
+			}
+			others = append(others, s)
+		}
+	}
+	for _, s := range others {
+		s.shiftGroupIDs(layout.GroupID(findContradiction(r.reference.description, s.description)), layout.GroupID(groupCount))
+	}
+	return nil
+}
+
+// findContradiction returns the first ID that the layouts give to different groups, or -1.
+func findContradiction(a, b *dump.Description) int {
+	for id := range min(len(a.Layout), len(b.Layout)) {
+		first, second := &a.Layout[id], &b.Layout[id]
+		if first.Span != second.Span || min(first.State, second.State) >= layout.ActiveGroup && first.Cutover != second.Cutover {
+			return id
+		}
+	}
+	return -1
+}
+
+// mergePlacements gives each group in reference the later of its two states.
+func mergePlacements(reference, other *dump.Description) {
 	for id, placement := range other.Layout {
 		if id == len(reference.Layout) {
 			reference.Layout = append(reference.Layout, placement)
 		}
 		known := &reference.Layout[id]
-		if known.Span != placement.Span || min(known.State, placement.State) >= layout.ActiveGroup && known.Cutover != placement.Cutover {
-			return false
-		}
 		if len(placement.Members) > len(known.Members) {
 			known.Members = placement.Members
 		}
@@ -27,7 +65,36 @@ func mergePlacements(reference, other *dump.Description) (isCompatible bool) {
 			known.State, known.Cutover = placement.State, placement.Cutover
 		}
 	}
-	return true
+}
+
+// shiftGroupIDs adds offset to each of a dump's group IDs from firstID on.
+func (s *source) shiftGroupIDs(firstID, offset layout.GroupID) {
+	shiftID := func(id layout.GroupID) layout.GroupID {
+		if id >= firstID {
+			return id + offset
+		}
+		return id
+	}
+	s.description.Layout = slices.Insert(s.description.Layout, int(firstID), slices.Repeat([]dump.Placement{{State: layout.DeletedGroup}}, int(offset))...)
+	for _, c := range s.copies {
+		replica := c.replica
+		c.id, replica.ID = shiftID(c.id), shiftID(replica.ID)
+		replica.CommitCounts, replica.History.PeerPositions = mapKeys(replica.CommitCounts, shiftID), mapKeys(replica.History.PeerPositions, shiftID)
+		for i := range replica.Streams {
+			replica.Streams[i].Coordinator = shiftID(replica.Streams[i].Coordinator)
+		}
+		for i := range replica.Lineage {
+			replica.Lineage[i].ID = shiftID(replica.Lineage[i].ID)
+		}
+	}
+}
+
+func mapKeys[V any](values map[layout.GroupID]V, convertID func(layout.GroupID) layout.GroupID) map[layout.GroupID]V {
+	converted := map[layout.GroupID]V{}
+	for id, value := range values {
+		converted[convertID(id)] = value
+	}
+	return converted
 }
 
 // isSuperseded reports whether intact dumps of its successors have all slots and all writes of the dump's copy b.

@@ -69,7 +69,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		path, _ := splitPointID(argument)
 		paths = append(paths, path)
 	}
-	for _, step := range []func() error{r.checkClusters, r.checkMembers, r.markPreferredSources} {
+	for _, step := range []func() error{r.markPreferredSources, r.checkClusters, r.mergeLayouts, r.checkMembers} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,6 +134,52 @@ func TestRefundOfAnotherHistoryCountsOnce(t *testing.T) {
 	r := requireSalvage(t, first.dumpKinds(t, nil, layout.Order), second.dumpKinds(t, nil, layout.Inventory, layout.Payment))
 	r.requireQuantities(t, 100, 50)
 	r.requireKeys(t, RecordVoided, "of-lost-order", "second")
+}
+
+func TestHistoriesWithDifferentResizesNeedChoice(t *testing.T) {
+	for _, replacedIDs := range [][2]int{{0, 0}, {0, 1}, {1, 1}, {2, 3}, {4, 0}} {
+		shared := newShop()
+		var sources []string
+		for i, id := range replacedIDs {
+			h := shared.fork(uint64(i + 1))
+			h.replacedGroup = &testLayout.Groups[id]
+			h.sell("alice", fmt.Sprint("sale-", i), "tent", int64(2+i))
+			h.transfer(schema.Deposit, "alice", fmt.Sprint("deposit-", i), 10)
+			sources = append(sources, h.dumpKinds(t, nil, allKinds...))
+		}
+		for _, preferred := range [][]string{nil, sources} {
+			if _, err := runSalvage(t, Options{Sources: sources, PreferredSources: preferred}); !errors.Is(err, ErrTwoHistories) {
+				t.Errorf("groups %v: salvage with --prefer %q returned the error %v, expected %v", replacedIDs, preferred, err, ErrTwoHistories)
+			}
+		}
+		for i := range sources {
+			r, err := runSalvage(t, Options{Sources: sources, PreferredSources: sources[i : i+1]})
+			requireNoError(t, err)
+			r.requireQuantities(t, 100-int64(2+i), 70-int64(2+i))
+			r.requireKeys(t, RecordVoided, fmt.Sprint("sale-", 1-i))
+			r.requireKeys(t, RecordRecovered, fmt.Sprint("deposit-", 1-i))
+		}
+	}
+}
+
+func TestUndecidedTransferOfEarlierReleaseIsListed(t *testing.T) {
+	h := newShop()
+	undecided := &history{clusterID: h.clusterID, writes: slices.Clone(h.writes)}
+	prepared := []*write{h.transfer(schema.Deposit, "alice", "decided", 7)}
+	orders := h.dumpKinds(t, nil, layout.Order, layout.Inventory)
+	prepared = append(prepared, h.transfer(schema.Withdrawal, "alice", "", 20))
+	r := requireSalvage(t, orders, undecided.dumpKinds(t, func(g *groupState, replica *dump.Group) {
+		for _, w := range prepared {
+			if ownsName(g.group, w.request.Owner) {
+				stream := &replica.Streams[0]
+				stream.Undecided, stream.KeylessTransfers = append(stream.Undecided, schema.Record{Attempt: w.attempt}), append(stream.KeylessTransfers, w.getRecord())
+			}
+		}
+	}, layout.Payment))
+	r.requireQuantities(t, 100, 57)
+	if listed := r.corrections[UndecidedTransfer]; len(listed) != 1 || listed[0].CustomerID != "alice" || !strings.HasPrefix(listed[0].Detail, "the withdrawal of 20") {
+		t.Errorf("the report lists %+v as %s, expected the withdrawal of 20 for alice", listed, UndecidedTransfer)
+	}
 }
 
 func TestUndecidedTransferIsAppliedOnlyWithItsDecision(t *testing.T) {

@@ -29,6 +29,8 @@ type source struct {
 	description *dump.Description
 	// isAncestor marks the backup of another cluster from which the dumps' cluster was restored.
 	isAncestor bool
+	// isPreferred means that --prefer names it.
+	isPreferred bool
 	// losses are those of a backup.
 	losses []schema.AcceptedLoss
 	copies []*groupCopy

@@ -25,6 +25,8 @@ type StreamSummary struct {
 	Undecided []schema.Record `json:"undecided,omitempty"`
 	// UndecidedCharges has what a payment group would store for the checkouts among them.
 	UndecidedCharges []schema.Charge `json:"undecided_charges,omitempty"`
+	// KeylessTransfers has a Request without a Key for each transfer among them that an earlier release prepared.
+	KeylessTransfers []schema.Record `json:"keyless_transfers,omitempty"`
 	// Losses are those that an earlier release accepted.
 	Losses []schema.AcceptedLoss `json:"losses,omitempty"`
 }
@@ -50,11 +52,27 @@ func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []
 					})
 				}
 			}
+			if len(prepare.Request) == 0 && len(prepare.Changes) > 0 && changesSupplied(prepare.Changes[0].Kind) {
+				stream.KeylessTransfers = append(stream.KeylessTransfers, schema.Record{Attempt: pending.id, Request: p.encodeTransfer(prepare.Changes[0])})
+			}
 			stream.Undecided = append(stream.Undecided, record)
 		}
 		streams = append(streams, stream)
 	}
 	return p.maintainer.MaintenanceState, streams
+}
+
+func (p *Participant) encodeTransfer(change commit.Change) []byte {
+	request := schema.Request{Operation: schema.Deposit, Owner: change.Name, Amount: change.Amount}
+	switch isDebit := change.Kind == commit.Withdraw; {
+	case p.group.Kind == layout.Inventory && isDebit:
+		request.Operation, request.Amount = schema.Adjustment, -change.Amount
+	case p.group.Kind == layout.Inventory:
+		request.Operation = schema.Adjustment
+	case isDebit:
+		request.Operation = schema.Withdrawal
+	}
+	return request.Append(nil)
 }
 
 func encodeCreation(changes []commit.Change) []byte {
