@@ -54,7 +54,8 @@ func Create(directory string, topology Topology) (*Config, error) {
 		Layout:              layout.New(groups, binary.LittleEndian.Uint64(generateRandomBytes(8))),
 		isAPITLSDisabled:    topology.APITLS != nil && !*topology.APITLS,
 	}
-	if err := checkAbsent(config.listCreatedPaths()); err != nil {
+	// The retirements of an earlier cluster would make commands refuse the new nodes of the same names.
+	if err := checkAbsent(append(config.listCreatedPaths(), filepath.Join(directory, RetiredKeysFile))); err != nil {
 		return nil, err
 	}
 	authority, err := createAuthority(directory, config.ClusterID)

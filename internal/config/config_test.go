@@ -70,6 +70,7 @@ func TestCreateOverwritesNoFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	requireNoError(t, created.SaveRetiredKeys(RetiredKeys{}))
 	for name := range listFileModes(t, created.Directory) {
 		directory := t.TempDir()
 		path := filepath.Join(directory, name)

@@ -37,3 +37,16 @@ func TestRevocationsSpreadWithoutLeaderFromSecondVersionOn(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterTopologyWithoutRevocationsKeepsThem(t *testing.T) {
+	later := newFixture(2).topology
+	later.Epoch, later.ClusterVersion = 3, version.Second
+	earlier := later.Clone()
+	earlier.RevokeTokens([]string{"a"})
+	later.Epoch++
+	for _, merged := range []*layout.Topology{earlier.Merge(later), later.Merge(earlier)} {
+		if merged.Epoch != later.Epoch || !slices.Equal(merged.RevokedTokens, []string{"a"}) {
+			t.Errorf("the merge has epoch %d and the hashes %q, expected %d and one hash", merged.Epoch, merged.RevokedTokens, later.Epoch)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (c *Client) collectAnswersByAnyToken(ctx context.Context, sources []config.
 		for _, answer := range latest {
 			if answer.err == nil {
 				acceptedCount++
-			} else if isUnauthorized(answer.err) && !retired.HasRetiredMachine(answer.source.Name) {
+			} else if isUnauthorized(answer.err) && retired[answer.source.Name] <= answer.source.Generation {
 				sources = append(sources, answer.source)
 			}
 		}

@@ -164,14 +164,21 @@ func TestOutdatedUpgradedNodeDoesNotHideTopologyOfOthers(t *testing.T) {
 }
 
 func TestRefusalByRetiredMachineGetsNoAdminToken(t *testing.T) {
-	f := startFakeCluster(t)
-	f.runLocked(func() { f.answeringCount, f.isRetiredRefusing = 1, true })
-	f.newClient()
-	f.runLocked(func() {
-		if slices.Contains(f.retiredTokens, f.loadAdminTokens()[0]) {
-			t.Error("the retired machine has received the admin token")
-		}
-	})
+	for _, isRotated := range []bool{false, true} {
+		f := startFakeCluster(t)
+		f.runLocked(func() {
+			if f.answeringCount, f.isRetiredRefusing = 1, true; isRotated {
+				f.topology = f.initial.Clone()
+				f.topology.Machines[retiredIndex].Generation++
+			}
+		})
+		f.newClient()
+		f.runLocked(func() {
+			if slices.Contains(f.retiredTokens, f.loadAdminTokens()[0]) {
+				t.Errorf("the retired key has received the admin token (isRotated is %t)", isRotated)
+			}
+		})
+	}
 }
 
 func TestCommandsFollowDistantCluster(t *testing.T) {
