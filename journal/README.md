@@ -171,6 +171,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [CPU time of applying and storing](experiments/performance/apply-cost.md)
 - [Background work and the tail](experiments/performance/background-work.md)
 - [Busy leaders](experiments/performance/busy-leaders.md)
+- [The cost of the fixes since 67b5aa4f](experiments/performance/cost-of-fixes-since-67b5aa4f.md)
 - [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
 - [CPU per checkout](experiments/performance/cpu-cost.md)
 - [Figures of earlier builds](experiments/performance/earlier-figures.md)
@@ -202,9 +203,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
+- [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
+- [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
+- [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
 - [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
 - [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
@@ -270,6 +275,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [During one group's outage, a sparse partition got none of another's events (N159)](bugs/api/sparse-partition-lost-its-progress.md)
 - [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md) (superseded)
 - [During a healthy resize, the status page advised `recover-quorum` (part of N165)](bugs/api/status-page-advised-recover-quorum.md)
+- [The status page had false rates, omitted holds, and blamed the wrong part (rest of N165)](bugs/api/status-page-false-rates.md)
 - [With TLS, an orderly HTTP/1.1 close did not cancel the request (N105)](bugs/api/tls-close-kept-request.md)
 - [The Go client never fell back to HTTP/1.1 behind a silent proxy](bugs/api/unanswered-http2-preface.md)
 - [Three requests got another status than documented](bugs/api/undocumented-statuses.md)
@@ -308,6 +314,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A restore still reordered the events of earlier releases](bugs/backup/restore-reordered-old-events.md) (superseded)
 - [A participant voted while it was being restored](bugs/backup/restoring-participant-voted.md)
 - [`resume-writes` opened a half-restored cluster](bugs/backup/resume-writes-during-restore.md)
+- [`salvage` refused histories with different resizes, and omitted earlier releases' undecided transfers (part of N175)](bugs/backup/salvage-refused-different-resizes.md)
 - [The first backup after the upgrade invalidated an interrupted restore](bugs/backup/upgrade-invalidated-interrupted-restore.md)
 - [A stored write was answered `writes_stopped`](bugs/backup/writes-stopped-after-stored-copy.md)
 
@@ -424,6 +431,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
 - [After a stall, a node with TLS completed no handshake (N139)](bugs/overload/handshakes-for-departed-clients.md)
 - [A burst of large holds' expiries stopped all checkouts (N142)](bugs/overload/large-expiries-stopped-checkouts.md)
+- [Large holds made all expiries late behind a slow link](bugs/overload/large-holds-delayed-expiries-on-slow-link.md)
 - [Pages of large orders delayed checkouts by seconds (N147)](bugs/overload/large-pages-delayed-checkouts.md)
 - [A mass refund of large orders stopped all checkouts (N143)](bugs/overload/large-refunds-stopped-checkouts.md)
 - [A lost request waited for its timer after its leader had returned](bugs/overload/late-resend-after-short-cut.md)
@@ -431,9 +439,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [Large pages paused for a link's latency, and starved small ones](bugs/overload/pages-paused-for-link-latency.md)
 - [Answers to probes, or a slow link, shed checkouts (N145, U53)](bugs/overload/probes-counted-as-late-writes.md)
 - [After a stall, the plain-HTTP proxy answered almost nothing (N140)](bugs/overload/proxy-collapse-after-stall.md)
 - [One failover stopped all checkouts through `haproxy --certificate` (N138)](bugs/overload/proxy-tls-collapse.md)
+- [A rise of the demand behind a slow link was shed](bugs/overload/rising-demand-on-slow-link-was-shed.md)
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
@@ -443,12 +453,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Three load tests held only at some seeds](bugs/overload/starved-leader-detected-overload-late.md)
 - [Requests without an answer for two minutes](bugs/overload/unanswered-on-starved-cores.md)
 - [One waiting item gave 701 other items of a large batch 503](bugs/overload/waiting-item-failed-large-batch.md)
+- [Refunds that waited for a failed group blocked all other refunds](bugs/overload/waiting-refunds-blocked-other-refunds.md)
 
 ### bugs/recovery
 
 - [An accepted loss omitted deferred prepares](bugs/recovery/accepted-loss-omitted-deferred-prepares.md) (superseded)
 - [An accepted loss omitted the restored writes](bugs/recovery/accepted-loss-omitted-restored-writes.md) (superseded)
 - [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md) (superseded)
+- [Cancellations during a payment outage blocked unrelated reads](bugs/recovery/cancellations-blocked-other-reads.md)
 - [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md) (superseded)
 - [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md) (superseded)
 - [A consistent copy made just after a rollback needed `trust-disk`](bugs/recovery/copy-kept-ended-accusation.md) (superseded)
@@ -549,6 +561,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
 - [Saturation hides a slow leader (open)](bugs/replication/saturation-hid-slow-leader.md)
 - [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
+- [Planned restarts of a zone failed `PATCH` and bulk creation (N166)](bugs/replication/zone-stop-failed-unkeyed-writes.md)
 
 ### bugs/security
 
@@ -632,6 +645,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md) (superseded)
 - [`init` overwrote tokens](bugs/tools/init-overwrote-tokens.md)
 - [The README's `bench` ran before `dev` listened](bugs/tools/readme-bench-before-dev-listened.md)
+- [The rolling restart continued after a failed start (N166, U40), and `status --wait` passed with a cut-off spare (N175)](bugs/tools/rolling-restart-passed-failed-start.md)
 - [`audit-merge` reported `stock_not_conserved` for a cluster that was not idle](bugs/tools/sharded-audit-blamed-stock-for-writes.md)
 - [One node with the previous admin token failed the operator's commands](bugs/tools/stale-token-failed-commands.md)
 - [`status --wait` passed while a gateway reached no peer](bugs/tools/status-missed-cut-off-gateway.md)
@@ -654,10 +668,12 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Gateways that shared a directory did not restart after a replacement](bugs/topology/gateway-shared-directory.md)
 - [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
+- [Replaced groups outlived a move and their deletion (N170)](bugs/topology/leftovers-of-replaced-groups.md)
 - [Two outages of the metadata group that remain open (N161)](bugs/topology/open-outages-of-metadata-group.md)
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
 - [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
 - [`resize` to the current size kept the groups of `init` (N174)](bugs/topology/resize-kept-group-counts.md)
 - [A node lost a SIGTERM that arrived just before its automatic restart](bugs/topology/restart-lost-sigterm.md)
 - [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
+- [One faulty member held up a resize (N158)](bugs/topology/target-waits-for-dead-member.md)
 - [A feed cursor in constant use got 410 at the end of the retention (N112)](bugs/topology/used-cursor-outlived-retention.md)
