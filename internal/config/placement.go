@@ -96,10 +96,13 @@ func placeGroupsOnSets(nodes []Node, orderSets, paymentSets []replicaSet, counts
 }
 
 // selectCoordinatorSets returns the sets that host order groups. Those of the inventory groups are left out if the order
-// groups divide evenly among the others, and not among all. A single other set, among which any count divides evenly, gets only one.
+// groups divide evenly among the others, and not among all. Any count divides evenly among a single other set,
+// so that set gets them all only if they are too few for every set to have one.
 func selectCoordinatorSets(sets []replicaSet, orderCount, inventoryCount int) []replicaSet {
 	selected := slices.Clone(sets)
-	if otherCount := len(sets) - inventoryCount; otherCount >= min(orderCount, 2) && orderCount%otherCount == 0 && orderCount%len(sets) != 0 {
+	otherCount := len(sets) - inventoryCount
+	isEvenAmongOthers := otherCount > 1 && orderCount%otherCount == 0 || otherCount == 1 && orderCount < len(sets)
+	if isEvenAmongOthers && orderCount%len(sets) != 0 {
 		for i := inventoryCount - 1; i >= 0; i-- {
 			index := i * len(sets) / inventoryCount
 			selected = slices.Delete(selected, index, index+1)

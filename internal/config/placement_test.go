@@ -191,3 +191,18 @@ func TestOddOrderGroupCountUsesBothOfTwoSets(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupCountsOfPreviousReleaseAreAccepted(t *testing.T) {
+	for setCount := 1; setCount <= 8; setCount++ {
+		nodes := buildTestTopology(5*setCount, 5, 1).Nodes
+		for inventoryCount := 1; inventoryCount <= 10; inventoryCount++ {
+			for orderCount := 1; orderCount <= 18; orderCount++ {
+				otherCount := setCount - inventoryCount
+				wasAccepted := orderCount >= setCount || otherCount > 0 && orderCount%otherCount == 0
+				if _, err := placeGroups(nodes, GroupCounts{OrderGroups: orderCount, InventoryGroups: inventoryCount}); (err == nil) != wasAccepted {
+					t.Errorf("%d order and %d inventory groups on %d sets gave the error %v", orderCount, inventoryCount, setCount, err)
+				}
+			}
+		}
+	}
+}
