@@ -9,20 +9,27 @@ import (
 	"unicode"
 
 	"golang.org/x/text/currency"
+	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 )
 
 var (
 	// symbolPattern matches a currency sign, with any capitals before or after it as in R$, US$ and $CA.
 	symbolPattern          = regexp.MustCompile(`^(?:([A-Z]{0,3})\p{Sc}|\p{Sc} ?([A-Z]{2,3}))$`)
-	headingCurrencyPattern = regexp.MustCompile(`\p{Sc}|\b[A-Z]{3}\b`)
+	headingCurrencyPattern = regexp.MustCompile(`(?:\b[A-Z]{1,2})?\p{Sc}|\b[A-Z]{3}\b`)
 	// amountPattern separates an amount from the text around it. 129,- and 12.– are whole amounts.
 	amountPattern = regexp.MustCompile(`^(\pL+\.|[\pL\p{Sc}]*)[\s\p{Zs}]*(.*?[0-9])(?:([.,])[-–—]{1,2})?[\s\p{Zs}]*([\pL\p{Sc}][\pL\p{Sc}. ]*)?$`)
 
-	// currencyAbbreviations has only major units. Other letters beside a number can change its value, as in 12k, 90 ct and 12 DR.
-	currencyAbbreviations = []string{
-		"zł", "zl", "kč", "kc", "kr", "ft", "lei", "fr", "sfr", "rs", "rp", "rm", "r", "tl", "din", "euro", "лв", "грн", "руб", "円", "元", "원",
+	// currencyAbbreviations has the ISO codes that each can mean. It has only major units: other letters beside a number can
+	// change its value, as in 12k, 90 ct and 12 DR.
+	currencyAbbreviations = map[string]string{
+		"zł": "PLN", "zl": "PLN", "kč": "CZK", "kc": "CZK", "kr": "DKK ISK NOK SEK", "ft": "HUF", "lei": "MDL RON",
+		"fr": "BIF CDF CHF DJF GNF KMF RWF XAF XOF XPF", "sfr": "CHF", "rs": "INR LKR MUR NPR PKR SCR", "rp": "IDR", "rm": "MYR",
+		"r": "ZAR", "tl": "TRY", "din": "BHD DZD IQD JOD KWD LYD RSD TND", "euro": "EUR", "лв": "BGN", "грн": "UAH", "руб": "BYN RUB",
+		"円": "JPY", "元": "CNH CNY HKD MOP TWD", "원": "KRW",
 	}
+	// signPrefixCodes has the ISO codes for the letters of a sign that are no country code.
+	signPrefixCodes = map[string]string{"A": "AUD", "C": "CAD NIO", "NT": "TWD", "R": "BRL", "RD": "DOP", "S": "SGD"}
 	// signCountries is a list, because country codes such as MM and CR also mean millions and a credit.
 	signCountries = []string{"", "A", "AR", "AU", "C", "CA", "CL", "CN", "GB", "HK", "JP", "MX", "NT", "NZ", "R", "RD", "S", "SG", "US"}
 )
@@ -35,8 +42,10 @@ func isCurrency(text string) bool {
 		_, err := currency.ParseISO(match[1] + match[2])
 		return err == nil || slices.Contains(signCountries, match[1]+match[2])
 	}
-	return slices.Contains(currencyAbbreviations, strings.ToLower(strings.TrimSuffix(text, ".")))
+	return currencyAbbreviations[normalizeAbbreviation(text)] != ""
 }
+
+func normalizeAbbreviation(text string) string { return strings.ToLower(strings.TrimSuffix(text, ".")) }
 
 // listHeadingCurrencies returns the signs and ISO codes in heading. A cent sign names a unit, and no currency.
 func listHeadingCurrencies(heading string) []string {
@@ -53,24 +62,40 @@ const noSign = "letters"
 
 // getCurrencySign returns the sign of a symbol, an ISO code or an abbreviation, without a country, or "" for other text.
 func getCurrencySign(text string) string {
-	abbreviation := strings.ToLower(strings.TrimSuffix(text, "."))
+	abbreviation := normalizeAbbreviation(text)
 	unit, err := currency.ParseISO(text)
 	if err == nil {
 		text = fmt.Sprint(currency.NarrowSymbol(unit))
 	}
 	sign := norm.NFKC.String(strings.TrimFunc(text, func(character rune) bool { return !unicode.Is(unicode.Sc, character) }))
-	if sign == "" && (err == nil || slices.Contains(currencyAbbreviations, abbreviation)) {
+	if sign == "" && (err == nil || currencyAbbreviations[abbreviation] != "") {
 		return cmp.Or(abbreviationSigns[abbreviation], abbreviationSigns[strings.ToLower(text)], noSign)
 	}
 	return sign
 }
 
+// listCurrencyCodes returns the ISO codes that symbol can mean, or none for a bare sign or unknown letters.
+func listCurrencyCodes(symbol string) []string {
+	codes := currencyAbbreviations[normalizeAbbreviation(symbol)]
+	if match := symbolPattern.FindStringSubmatch(symbol); match != nil {
+		symbol = match[1] + match[2]
+		codes = signPrefixCodes[symbol]
+		if region, err := language.ParseRegion(symbol); err == nil && codes == "" {
+			if unit, isKnown := currency.FromRegion(region); isKnown {
+				codes = unit.String()
+			}
+		}
+	}
+	if unit, err := currency.ParseISO(symbol); err == nil {
+		codes = unit.String()
+	}
+	return strings.Fields(codes)
+}
+
 // areOtherCurrencies reports whether two symbols cannot be spellings of one currency, as EUR and € are.
 func areOtherCurrencies(first, second string) bool {
-	firstUnit, firstErr := currency.ParseISO(first)
-	secondUnit, secondErr := currency.ParseISO(second)
-	if firstErr == nil && secondErr == nil {
-		return firstUnit != secondUnit
+	if firstCodes, secondCodes := listCurrencyCodes(first), listCurrencyCodes(second); len(firstCodes) > 0 && len(secondCodes) > 0 {
+		return !slices.ContainsFunc(firstCodes, func(code string) bool { return slices.Contains(secondCodes, code) })
 	}
 	if a, b := symbolPattern.FindStringSubmatch(first), symbolPattern.FindStringSubmatch(second); a != nil && b != nil {
 		if firstCountry, secondCountry := a[1]+a[2], b[1]+b[2]; !strings.HasPrefix(firstCountry, secondCountry) && !strings.HasPrefix(secondCountry, firstCountry) {

@@ -5,22 +5,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
-var (
-	// These match the words of headings such as WooCommerce's "Date sale price starts" and date_on_sale_to.
-	saleStartPattern = regexp.MustCompile(`\bsale\b.*\b(starts?|begins?|from)\b`)
-	saleEndPattern   = regexp.MustCompile(`\bsale\b.*\b(ends?|to|until)\b`)
-)
+// salePricePattern matches the normalized heading of a discounted price, which may end with its currency.
+var salePricePattern = regexp.MustCompile(`^(sales?|special|promo|discount(ed)?)price.{0,3}$`)
 
 // shopDiscounts finds the columns about discounts in a shop's export that an import would drop or misread.
 type shopDiscounts struct {
 	// priceIndex is that of an ignored "Sale price", or -1.
 	priceIndex int
 	// compareIndex is that of Shopify's "Compare at price", which only a discounted row has, or -1.
-	compareIndex             int
-	startIndexes, endIndexes []int
+	compareIndex int
+	// dateColumns can date the sale at priceIndex.
+	dateColumns []dateColumn
 	// undiscountedRowNumbers has, by the value of on_sale, a row without a discount, or 0.
 	undiscountedRowNumbers [2]int
 }
@@ -33,14 +30,14 @@ func (t *table) ignoreUntimedSalePrice() {
 		return
 	}
 	t.discounts.priceIndex, t.indexes[salePriceField] = t.indexes[salePriceField], -1
-	for index, heading := range t.header {
-		switch words := strings.ToLower(strings.Join(wordPattern.FindAllString(heading, -1), " ")); {
-		case t.discounts.priceIndex < 0:
-		case saleStartPattern.MatchString(words):
-			t.discounts.startIndexes = append(t.discounts.startIndexes, index)
-		case saleEndPattern.MatchString(words):
-			t.discounts.endIndexes = append(t.discounts.endIndexes, index)
-		}
+	if t.discounts.priceIndex < 0 {
+		t.discounts.priceIndex = slices.IndexFunc(t.header, func(heading string) bool { return salePricePattern.MatchString(normalizeHeading(heading)) })
+	}
+	if slices.Contains(t.indexes[:], t.discounts.priceIndex) {
+		t.discounts.priceIndex = -1
+	}
+	if t.discounts.priceIndex >= 0 {
+		t.discounts.dateColumns = t.listDateColumns()
 	}
 }
 
@@ -63,30 +60,13 @@ func (t *table) hasDiscount(r *row, format NumberFormat) bool {
 	return cell != "" && (err != nil || price != 0 && price != r.values[priceField])
 }
 
-// hasSaleEnded reports whether the end of the record's ignored sale has passed in every time zone.
-func (t *table) hasSaleEnded() bool {
-	return slices.ContainsFunc(t.discounts.endIndexes, func(index int) bool {
-		cell := strings.TrimSpace(t.getRawCell(index))
-		day, err := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))])
-		return err == nil && time.Since(day) > 48*time.Hour
-	})
-}
-
-// checkDiscount refuses a record whose ignored sale is still to end, and collects the evidence for checkDiscountFlag.
+// checkDiscount refuses a record whose ignored sale is still to end, and collects the evidence for checkDiscountFlag and checkSaleDateColumns.
 func (t *table) checkDiscount(r *row, format NumberFormat) error {
-	if !t.hasDiscount(r, format) {
-		t.discounts.undiscountedRowNumbers[r.values[onSaleField]] = r.number
-		return nil
+	if t.hasDiscount(r, format) {
+		return t.checkSaleDates()
 	}
-	if t.hasSaleEnded() {
-		return nil
-	}
-	for _, index := range slices.Concat(t.discounts.startIndexes, t.discounts.endIndexes) {
-		if date := strings.TrimSpace(t.getRawCell(index)); date != "" {
-			return fmt.Errorf("row %d schedules a sale, with %.50q in the column %q; to import it, name its times with --column sale_starts_at=... "+
-				"and --column sale_ends_at=..., and give each its zone; to import no sale, delete those columns", r.number, date, t.header[index])
-		}
-	}
+	t.discounts.undiscountedRowNumbers[r.values[onSaleField]] = r.number
+	t.recordUndiscountedDates()
 	return nil
 }
 

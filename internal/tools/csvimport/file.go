@@ -222,7 +222,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, errors.New("the file has no rows below its header")
 	}
 	file.checkTotalsRow(&t.errors)
-	if err := cmp.Or(t.errors.join("nothing was imported"), t.checkDiscountFlag()); err != nil {
+	if err := cmp.Or(t.errors.join("nothing was imported"), t.checkDiscountFlag(), t.checkSaleDateColumns()); err != nil {
 		return nil, err
 	}
 	return file, nil

@@ -145,7 +145,7 @@ func TestAmbiguousDiscountsAreRefused(t *testing.T) {
 		{input: "sku,stock,price,Currency\na,1,9,US$\nb,1,9,CA$\n", expectedError: "one currency"},
 		{input: "sku,stock,price,Currency\na,1,R$ 9,BRL\n"},
 		{input: "sku,stock,price,Currency\na,1,Fr. 9,CHF\n"},
-		{input: "sku,price,stock,Sale price,Wholesale vendor,Last sale date\na,9,1,5,Acme,2999-12-01\n"},
+		{input: "sku,price,stock,Sale price,Wholesale vendor,Last sale date\na,9,1,5,Acme,2020-12-01\n"},
 		{input: "sku,price,stock,Sale price,Date sale price starts,Date sale price ends\na,9,1,5,2020-01-01,2020-01-05 23:59:59\n"},
 		{input: "sku,price,stock,sale_price,on_sale\na,9,1,5,true\nb,9,1,0,false\n", expectedError: "may mean discounted"},
 		{input: "sku,price,stock,sale_price,on_sale\na,9,1,5,true\nb,9,1,9,false\n", expectedError: "may mean discounted"},

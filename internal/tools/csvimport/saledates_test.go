@@ -1,0 +1,71 @@
+package csvimport
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func checkReadError(t *testing.T, input, expectedError string) {
+	t.Helper()
+	_, err := Read(strings.NewReader(input), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}, Headings: map[string]string{"price": "price"}})
+	if (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
+		t.Errorf("%q gave the error %v, expected %q", input, err, expectedError)
+	}
+}
+
+func TestFutureDateOfIgnoredSaleIsRefusedUnderAnyHeading(t *testing.T) {
+	for _, heading := range []string{"sale_price_effective_date", "Sale date", "SALESTARTDATE", "Sale price ending", "Last sale date", "Valid till", "Gültig ab", ""} {
+		for _, layout := range []string{
+			time.DateOnly, time.RFC3339, "2020-01-01T09:00Z/2006-01-02T15:04Z", "2006/1/2", "2006年1月2日", "02.01.2006 15:04", "1/2/2006", "2 January 2006", "Jan 2, 2006",
+		} {
+			format := "sku,price,stock,Sale price," + heading + "\na,9,1,5,%q\nb,9,1,,\n"
+			checkReadError(t, fmt.Sprintf(format, time.Now().AddDate(2, 0, 0).Format(layout)), "row 2 schedules a sale")
+			if heading != "SALESTARTDATE" {
+				checkReadError(t, fmt.Sprintf(format, time.Now().AddDate(-2, 0, 0).Format(layout)), "")
+			}
+		}
+	}
+}
+
+func TestSaleThatHasNotEndedIsRefused(t *testing.T) {
+	for _, columns := range []string{
+		"special_price,special_price_to_date\na,9,1,5,2/1/68",
+		"Sale price (EUR),Sale date\na,9,1,5,2999-02-01",
+		"Sale price,SALESTARTDATE,SALEENDDATE\na,9,1,5,2020-02-01,",
+		"Sale price,Sale date\na,9,1,5,46419",
+		"Sale price,Sale ends\na,9,1,5,Friday",
+		"Sale price,Sale period\na,9,1,5,2020-02-01 - " + time.Now().Format(time.DateOnly),
+		"Sale price,Sale date\na,9,1,5,2999-02-01\nb,9,1,,2020-02-01",
+	} {
+		checkReadError(t, "sku,price,stock,"+columns+"\n", "row 2 schedules a sale")
+	}
+}
+
+func TestOtherDatesBesideSalePriceAreIgnored(t *testing.T) {
+	today := time.Now().Format(time.DateOnly)
+	for _, columns := range []string{
+		"sale_price,sale_price_effective_date,expiration_date,availability_date\na,9 USD,1,5 USD,,2999-01-01,2999-01-01",
+		"special_price,special_price_from_date,special_price_to_date,new_to_date,updated_at\na,9,1,5,2/1/20,2/5/20,2999-01-01," + today,
+		"Compare at price,Launch\na,9,1,12,2999-01-01",
+		"Sale price,Restock\na,9,1,5,2999-01-01\nb,9,1,,2999-01-01",
+		"Sale price,Last sale date\na,9,1,5," + today + "\nb,9,1,,2020-01-01",
+		"Sale price,Last sale date,Special instructions to packer,Sales to date\na,9,1,5,never,Fragile,12",
+		"Sale price,Sale ends\na,9,1,,2999-01-01",
+		"Sale price,Sale vendor,total_sales,Version,GTIN\na,9,1,5,Acme,46419,1.2.60,2099020112345",
+	} {
+		checkReadError(t, "sku,price,stock,"+columns+"\n", "")
+	}
+}
+
+func TestAmountMustMatchCodeOfCurrencyColumn(t *testing.T) {
+	for amount, codes := range map[string]struct{ same, other string }{
+		"9 kr": {"NOK", "PLN"}, "9 zł": {"PLN", "kr"}, "Fr. 9": {"CHF", "CZK"}, "CA$9": {"CAD", "USD"}, "9 $ CA": {"C$", "AUD"},
+		"R$9": {"BRL", "MXN"}, "$9 USD": {"US$", "CAD"}, "NT$9": {"TWD", "HKD"}, "9円": {"JPY", "CNY"}, "Rs 9": {"PKR", "IDR"}, "$9": {"CAD", "EUR"},
+	} {
+		const format = "sku,stock,price,Currency\na,1,%s,%s\n"
+		checkReadError(t, fmt.Sprintf(format, amount, codes.same), "")
+		checkReadError(t, fmt.Sprintf(format, amount, codes.other), "one currency")
+	}
+}
