@@ -89,7 +89,7 @@ func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
 
 // resetStaleMatchIndex undoes an acknowledgement from before the fence that arrived after it. Raft never probes below
 // the match index, so it would answer each rejection with the same append, without pause.
-// The same holds for entries of earlier terms, which a follower of the previous release rejects after a restart, to compare them again.
+// The same holds for entries of earlier terms, whose acknowledgement a restarted follower has forgotten; see rejectUnprovenAppend.
 func (g *raftGroup) resetStaleMatchIndex(rejection *pb.Message) {
 	if !g.isLeader() {
 		return

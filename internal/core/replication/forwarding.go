@@ -24,6 +24,9 @@ func (g *raftGroup) shouldForwardEntries(request *pb.Message) bool {
 	if g.state != recovery.Verified || own.Term != term || request.GetTerm() != term+1 || own == other || !g.log.contains(other) {
 		return false
 	}
+	if _, isUnproven := g.log.findUnprovenStart(other); isUnproven {
+		return false
+	}
 	return g.log.countBytes(other.Index, own.Index) <= maxInflightBytes && g.getScore(int(request.GetFrom())-1) < g.getScore(g.self)
 }
 

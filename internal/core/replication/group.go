@@ -42,6 +42,7 @@ type raftGroup struct {
 	// role, leaderID and leaderTerm are as of the last Ready.
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
+	unproven             unprovenAppends
 	// unidentifiedTerm is a term that this replica has won, until its first entry has got a history ID. It is otherwise 0.
 	unidentifiedTerm uint64
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.

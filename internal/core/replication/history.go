@@ -40,6 +40,11 @@ func decodeHistoryEntry(data []byte) (previousID, nextID uint64) {
 	return byteOrder.Uint64(ids), byteOrder.Uint64(ids[historyIDSize:])
 }
 
+func isFence(data []byte) bool {
+	ids, hasPrefix := bytes.CutPrefix(data, historyEntryPrefix)
+	return hasPrefix && bytes.Equal(ids[:historyIDSize], ids[historyIDSize:])
+}
+
 // startHistory fills the empty entry with which raft starts a leadership. Raft shares first with this Host, and has
 // neither stored nor sent it yet.
 func (g *raftGroup) startHistory(first *pb.Entry) {

@@ -55,8 +55,29 @@ func TestFollowerAcceptsAppendAfterFirstEntryOfEarlierRelease(t *testing.T) {
 	entries := append(slices.Clone(commonEntries), raftlog.Entry{Index: 3, Term: 3})
 	leader, follower := startMember(t, 0, state.Checkpoint{}, newStoredLog(entries, 0, 2)), startMember(t, 1, state.Checkpoint{}, newStoredLog(entries, 0, 2))
 	leader.winElection()
-	leader.deliverMessages(follower)
+	sent := leader.sent
+	for range 1000 {
+		leader.sent = sent
+		leader.deliverMessages(follower)
+	}
 	if actual, expected := follower.log.getLast(), leader.log.getLast(); actual != expected {
 		t.Fatalf("the follower's log ends at %v, expected %v", actual, expected)
+	}
+}
+
+// Both logs have the position (3, 4) and one ID there, but only the leader's has the command at index 3.
+func TestFollowerComparesRepeatedTermOfEarlierRelease(t *testing.T) {
+	committed := append(appendCommands(commonEntries, 1), raftlog.Entry{Index: 4, Term: 3})
+	abandoned := append(slices.Clone(commonEntries), raftlog.Entry{Index: 3, Term: 3}, raftlog.Entry{Index: 4, Term: 3, Data: encodeHistoryEntry(1, 1)})
+	for name, entries := range map[string][]raftlog.Entry{"same": committed, "abandoned": abandoned} {
+		leader, follower := startMember(t, 0, state.Checkpoint{}, newStoredLog(committed, 0, 2)), startMember(t, 1, state.Checkpoint{}, newStoredLog(entries, 0, 2))
+		leader.winElection()
+		for range 3 {
+			leader.deliverMessages(follower)
+			follower.deliverMessages(leader)
+		}
+		if isAccepted := follower.log.getLast() == leader.log.getLast(); isAccepted != (name == "same") || isAccepted == follower.replica.IsDiverged() {
+			t.Errorf("%s: the follower's log ends at %v, and IsDiverged is %t", name, follower.log.getLast(), follower.replica.IsDiverged())
+		}
 	}
 }

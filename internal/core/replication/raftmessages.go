@@ -19,7 +19,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 		if g.detectDivergence(m) {
 			return
 		}
-		if g.isBacklogFull() || g.host.countStalledTicks() > maxStalledTicks {
+		if g.isBacklogFull() || g.host.countStalledTicks() > maxStalledTicks || g.rejectUnprovenAppend(m) {
 			g.observeLeader(m)
 			return
 		}
@@ -54,6 +54,8 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		return
 	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
 		return
+	case m.GetType() == pb.MsgAppResp:
+		g.unproven.observeOwnResponse(m)
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())
 		return

@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // appendLeadership returns entries with those of a leader that logs id and count commands.
@@ -148,11 +149,16 @@ func TestOldDisksSendNoCheckpointThatReplacesDetachedEntries(t *testing.T) {
 		"unconfirmed": {raftlog.RecoveryState{RecoveryTerm: 2}, 0},
 		"known loss":  {raftlog.RecoveryState{HasKnownLoss: true}, 0},
 	} {
-		detached, source := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 2, 2)), startAppliedMember(t, 1, oldDiskEntries)
-		source.log.state.RecoveryTerm, source.log.state.HasKnownLoss = test.state.RecoveryTerm, test.state.HasKnownLoss
-		detached.runTicks(recoveryRequestTicks)
-		if detached.deliverMessages(source); source.snapshotCount != test.expectedCount {
-			t.Errorf("%s: the source sent %d checkpoints, expected %d", name, source.snapshotCount, test.expectedCount)
+		for _, isFinalized := range []bool{false, true} {
+			detached, source := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 2, 2)), startAppliedMember(t, 1, oldDiskEntries)
+			if !isFinalized {
+				detached.host.Outbox.VersionGate, source.host.Outbox.VersionGate = new(version.Gate), new(version.Gate)
+			}
+			source.log.state.RecoveryTerm, source.log.state.HasKnownLoss = test.state.RecoveryTerm, test.state.HasKnownLoss
+			detached.runTicks(recoveryRequestTicks)
+			if detached.deliverMessages(source); source.snapshotCount != test.expectedCount {
+				t.Errorf("%s, isFinalized %t: the source sent %d checkpoints, expected %d", name, isFinalized, source.snapshotCount, test.expectedCount)
+			}
 		}
 	}
 }
