@@ -121,11 +121,24 @@ func TestNodeThatMissedAnEpochSaysSo(t *testing.T) {
 			if node != 4 && second >= firstSecond {
 				report.Epoch = 7
 				report.Readiness = append(report.Readiness, control.Probe{Group: "added"})
+				report.Status.Groups[0].IsStandby = true
 			}
 		})).Verdict
 		if verdict.State != expectedState || strings.Contains(fmt.Sprint(verdict.Causes), "others have 7") != (expectedState == pending) {
 			t.Errorf("with a later epoch from second %d, the verdict is %+v, expected the state %s", firstSecond, verdict, expectedState)
 		}
+	}
+}
+
+// A node that is cut off from its start has epoch 0.
+func TestMissedEpochWithSameGroupsKeepsVerdict(t *testing.T) {
+	verdict := summarize(newSetConfig(layout.Group{Name: "g"}), 4, pollSet(func(node, _ int, report *Report) {
+		if node != 4 {
+			report.Epoch = 1
+		}
+	})).Verdict
+	if verdict.State != working || !strings.Contains(fmt.Sprint(verdict.Warnings), "others have 1") {
+		t.Errorf("the verdict is %+v, expected the state %s and a warning about epoch 1", verdict, working)
 	}
 }
 

@@ -1,7 +1,11 @@
 package statuspage
 
 import (
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
@@ -12,8 +16,9 @@ type TopologyOverview struct {
 	ClusterVersion version.Version `json:"cluster_version"`
 	Operations     []string        `json:"operations"`
 	RetiredNodes   []string        `json:"retired_nodes"`
-	// missedEpoch is a later epoch that another node has had for rateWindow, or 0.
-	missedEpoch uint64
+	// missedEpoch is a later epoch that another node has had for two polls, or 0. hasMissedCutover means that it has other active groups.
+	missedEpoch      uint64
+	hasMissedCutover bool
 }
 
 func summarizeTopology(config *config.Config, nodes []nodeState) TopologyOverview {
@@ -27,7 +32,15 @@ func summarizeTopology(config *config.Config, nodes []nodeState) TopologyOvervie
 	for _, node := range nodes {
 		if len(node.reports) > 2 && node.reports[0].Epoch > topology.Epoch {
 			overview.missedEpoch = max(overview.missedEpoch, node.reports[0].Epoch)
+			overview.hasMissedCutover = overview.hasMissedCutover || hasOtherActiveGroups(node.getLatest(), config.Layout)
 		}
 	}
 	return overview
+}
+
+func hasOtherActiveGroups(report *Report, known *layout.Layout) bool {
+	return slices.ContainsFunc(report.Status.Groups, func(replica control.GroupStatus) bool {
+		isKnownActive := slices.ContainsFunc(known.ListActiveGroups(), func(group *layout.Group) bool { return group.Name == replica.Group })
+		return replica.IsStandby == isKnownActive && (known.Metadata == nil || replica.Group != known.Metadata.Name)
+	})
 }

@@ -74,10 +74,8 @@ func (o *Overview) buildVerdict(probes *probeSummary) Verdict {
 	measured := o.measureTraffic()
 	verdict := Verdict{Causes: slices.Concat(o.listProbeCauses(probes), o.listTrafficCauses(measured), o.listInDoubtCauses()), Warnings: o.listWarnings()}
 	switch {
-	case o.Topology.missedEpoch > 0: // Its groups and nodes may be the wrong ones.
-		verdict = Verdict{State: pending, Headline: "Unknown whether checkouts work", Causes: []string{fmt.Sprintf(
-			"Node %s has topology epoch %d, but others have %d, so it may be cut off, and this page is out of date. Open it at another node.",
-			o.Node, o.Topology.Epoch, o.Topology.missedEpoch)}}
+	case o.Topology.hasMissedCutover: // The causes would name the wrong groups.
+		verdict = Verdict{State: pending, Headline: "Unknown whether checkouts work", Causes: []string{o.describeMissedEpoch()}}
 	case probes.probingNodeCount == 0:
 		verdict.State, verdict.Headline = pending, "Checking whether checkouts work"
 	case len(verdict.Causes) == 0:
@@ -184,7 +182,15 @@ func (o *Overview) listTrafficCauses(measured traffic) (causes []string) {
 	return causes
 }
 
+func (o *Overview) describeMissedEpoch() string {
+	return fmt.Sprintf("Node %s has topology epoch %d, but others have %d, so its status page is out of date. Open it at another node.",
+		o.Node, o.Topology.Epoch, o.Topology.missedEpoch)
+}
+
 func (o *Overview) listWarnings() (warnings []string) {
+	if o.Topology.missedEpoch > 0 {
+		warnings = append(warnings, o.describeMissedEpoch())
+	}
 	unreachableNodes, nodesByProblem := nameSet{}, map[string]nameSet{}
 	for _, node := range o.Nodes {
 		if node.State == unreachable {

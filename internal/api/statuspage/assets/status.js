@@ -164,7 +164,7 @@ function renderZones({ nodes }) {
       return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
     }));
   });
-  for (const card of [...getElement("zones").children].slice(zones.length)) card.remove();
+  for (const card of Array.from(getElement("zones").children).slice(zones.length)) card.remove();
 }
 
 /** @param {string} term @param {string[]} lines @param {string} [className] */
