@@ -40,6 +40,10 @@ type overloadDetector struct {
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	// steepCount counts those in which the queued and the started work grew steeply.
 	growingCount, steepCount int
+	// peakCount counts the intervals that have raised peakWork, the longest queue since it was last short. Bursts of
+	// completions interrupt growingCount in a slight overload, but a draining backlog reaches no new peak.
+	peakCount int
+	peakWork  Work
 	// startedWork and hasLatencyRisen are set before observe, or else zero. Completions follow a rise of the demand only
 	// after one latency, so behind a slow link the started work grows steeply too, but at a constant latency.
 	startedWork     Work
@@ -101,6 +105,15 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	} else {
 		d.growingCount = 0
 	}
+	isPeak := queuedWork > d.peakWork
+	if queuedWork <= minWindow {
+		d.peakCount, d.peakWork = 0, 0
+	} else if isPeak {
+		d.peakCount, d.peakWork = d.peakCount+1, queuedWork
+	}
+	if now.Before(d.retriesEndAt) {
+		d.peakCount = 0
+	}
 	admittedWork := queuedWork + d.startedWork
 	expectedLatency := time.Duration(float64(elapsed) * float64(admittedWork) / float64(d.completedWork))
 	if expectedLatency <= 2*queueTime {
@@ -127,7 +140,7 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 		}
 	}
 	isSurge := 100*d.demand.get() > minSurgePercent*d.usualDemand
-	isGrowing := d.growingCount >= overloadIntervalCount && expectedWait > overloadFactor*queueTime
+	isGrowing := (d.growingCount >= overloadIntervalCount || isPeak && d.peakCount >= overloadIntervalCount) && expectedWait > overloadFactor*queueTime
 	isSteep := d.steepCount >= steepIntervalCount && expectedLatency > overloadFactor*queueTime
 	if (isGrowing || isSteep) && isSurge && !now.Before(d.retriesEndAt) {
 		d.markOverloaded(now)

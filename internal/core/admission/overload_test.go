@@ -52,6 +52,16 @@ func TestThreefoldDemandIsOverloadWithin250Milliseconds(t *testing.T) {
 	t.Errorf("a queue of %d is no overload", m.queuedWork)
 }
 
+func TestGrowingQueueIsOverloadDespiteBurstsOfCompletions(t *testing.T) {
+	m := newBusyLeaderModel()
+	for index := range 20 {
+		if m.runInterval(150, []Work{40, 160}[index%2]) {
+			return
+		}
+	}
+	t.Errorf("a queue of %d is no overload", m.queuedWork)
+}
+
 // A starved leader's window holds all arrivals until their clients have left.
 func TestSteepGrowthOfStartedWorkIsOverloadWithoutQueue(t *testing.T) {
 	const usualWork = 8 << 10

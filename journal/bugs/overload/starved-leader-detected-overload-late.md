@@ -5,7 +5,7 @@
 | Test | Cause | Fix |
 |---|---|---|
 | `TestShortStallAtPeakShedsNothing` | The simulator gave a free core one loop, and never another. A leader then stayed at 54% with a saturated thread, below the 60% at which groups spread. | It moves a further loop there, as a node does. |
-| `TestOverloadKeepsGoodputInEachSecond`, and the next | The simulator decoded 2,048 requests per poll, and a node 1,024. | The same bound |
+| `TestOverloadKeepsGoodputInEachSecond`, and the next | The simulator decoded 2,048 requests per poll, and a node 1,024, plus the rest of a read. | The same bound. For the first test it only moved the failure to other seeds: [the cause](slight-overload-was-detected-late.md) was in the detector. |
 | `TestOverloadOfStarvedNodesLosesGoodputAsExpected/threefold` | Four minimum windows hold 0.9 s of such nodes' work, so clients had left for the followers before any queue formed. | Below 4,000 writes/s per group, two intervals of steep growth of the started work are an overload, and the first shrinks the window. |
 
 Commits per second in the last test, which requires 3,400, at twelve seeds:
