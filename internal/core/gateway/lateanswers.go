@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -52,6 +53,23 @@ type latePeriod struct {
 	start, end, checkedAt instant
 	// minLatency is that of the late answers since the last timely one or stall. It is 0 once a write has expired among them.
 	minLatency time.Duration
+	// stepLatency is the lowest since they have exceeded minLatency by minQueueDelay, or 0. A link's delay can rise in such a
+	// step, but a queue keeps growing. isQueued means that the last answer has exceeded stepLatency by minQueueDelay too.
+	stepLatency time.Duration
+	isQueued    bool
+}
+
+// observeLatency restarts the period unless the answer has waited in a queue.
+func (p *latePeriod) observeLatency(now instant, latency time.Duration) {
+	if latency < p.minLatency+minQueueDelay {
+		p.minLatency, p.stepLatency = min(p.minLatency, latency), 0
+	} else {
+		p.stepLatency = min(cmp.Or(p.stepLatency, latency), latency)
+	}
+	p.end, p.isQueued = now, p.stepLatency > 0 && (p.minLatency == 0 || latency >= p.stepLatency+minQueueDelay)
+	if !p.isQueued {
+		p.start = now
+	}
 }
 
 // observeLateWrite takes the first response to an abandoned write.
@@ -59,16 +77,14 @@ func (g *Gateway) observeLateWrite(leader layout.NodeID, latency time.Duration, 
 	period := g.latePeriods[leader]
 	switch code {
 	case schema.Expired:
-		period.minLatency = 0
+		period.minLatency, period.isQueued = 0, true
 	case schema.OK, schema.Overloaded:
 		if period.end != g.now {
 			if timelyAt, _ := g.summarizeLeader(leader); timelyAt >= period.start || g.now-period.end >= minStallDuration {
 				period.start, period.minLatency = g.now, latency
 			}
 		}
-		if period.end = g.now; latency < period.minLatency+minQueueDelay {
-			period.start, period.minLatency = g.now, min(period.minLatency, latency)
-		}
+		period.observeLatency(g.now, latency)
 	default:
 		return
 	}
@@ -79,7 +95,7 @@ func (g *Gateway) observeLateWrite(leader layout.NodeID, latency time.Duration, 
 // checkLatePeriod also follows a timeout, since a starved leader's answers come in rare bursts.
 func (g *Gateway) checkLatePeriod(leader layout.NodeID) {
 	period, exists := g.latePeriods[leader]
-	if !exists || period.checkedAt == g.now || g.now-period.start < admission.MaxLateDuration || g.now-period.end >= minStallDuration {
+	if !exists || !period.isQueued || period.checkedAt == g.now || g.now-period.start < admission.MaxLateDuration || g.now-period.end >= minStallDuration {
 		return
 	}
 	period.checkedAt = g.now

@@ -53,6 +53,26 @@ func TestLinkThatBecomesSlowShedsNothing(t *testing.T) {
 	}
 }
 
+// At 500 checkouts per second, no queue forms in front of the leader's window.
+func TestSlowLinkWithVaryingDelayShedsNothing(t *testing.T) {
+	for _, step := range []int{100, 280} {
+		m := newQueueModel()
+		m.run(time.Second, 1, 100)
+		var submissions []*Submission
+		for index := range 2500 {
+			m.latency = time.Duration(600+index/500%2*step) * time.Millisecond
+			submissions = append(submissions, m.submitCheckouts(1))
+			if m.countsByCode[schema.Overloaded] > 0 {
+				t.Fatalf("with steps of %d ms, a checkout was shed after %d ms", step, 2*index)
+			}
+			if index >= 250 {
+				submissions[index-250].IsCancelled.Store(true)
+			}
+			m.run(2*time.Millisecond, 0, 100)
+		}
+	}
+}
+
 func TestRisingDemandOnSlowLeaderShedsNothing(t *testing.T) {
 	m := newQueueModel()
 	m.latency = 400 * time.Millisecond

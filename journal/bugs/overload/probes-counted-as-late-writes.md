@@ -12,4 +12,4 @@ a link delays all writes equally, and a queue grows.
 
 **Tests.** `TestLateAnswersToProbesShedNoCheckoutOfStall`, `TestLinkThatBecomesSlowShedsNothing`. `TestTimeoutsLimitGatewayOnlyWithLateAnswers` required shedding at a constant latency of 700 ms, which is U53. Its latency now grows.
 
-**Cost.** A few MiB per gateway after many timeouts. A link that exceeds the clients' timeout and varies by over 50 ms for 250 ms can still shed for 10 s.
+**Cost.** A few MiB per gateway after many timeouts. A link whose delay varies needed [another fix](varying-link-delay-shed-checkouts.md).
