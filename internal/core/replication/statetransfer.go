@@ -94,7 +94,7 @@ func (r *Replica) EncodeAppliedPoint(maxIndex uint64) (index uint64, encoded []b
 func (r *Replica) CanRequestPoints() bool { return r.Outbox.VersionGate.Allows(version.Second) }
 
 // CheckMember returns an error if this replica knows of a conflict with node, or has neither a leader nor node's committed
-// point. Two members that pass it for each other have one history, because the one that has committed more can tell.
+// point. If two members pass it for each other, one's history contains the other's, because the one that has committed more can tell.
 // Any goroutine may call it.
 func (r *Replica) CheckMember(node layout.NodeID) error {
 	r.statusMutex.Lock()

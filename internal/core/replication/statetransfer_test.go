@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/model/version"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // appendLeadership returns entries with those of a leader that logs id and count commands.
@@ -89,6 +90,24 @@ func TestMembersWithoutLeaderCompareTheirHistories(t *testing.T) {
 			t.Errorf("%s: CheckMember returned %v", name, err)
 		}
 	}
+}
+
+// The receiver's log is a prefix of both histories, so neither side can tell that the source's was given up.
+func TestLaggingFollowerPullsAbandonedSnapshotAsExpected(t *testing.T) {
+	receiver, abandoned, leader := startAppliedMember(t, 0, commonEntries), startAppliedMember(t, 1, latestEntries), startAppliedMember(t, 2, oldDiskEntries)
+	leader.winElection()
+	leader.deliverMessages(receiver)
+	receiver.requestReports(0)
+	receiver.deliverMessages(abandoned)
+	abandoned.deliverMessages(receiver)
+	receiver.runTicks(1)
+	abandoned.runTicks(1)
+	if receiver.leaderID != getRaftID(leader.self) {
+		t.Fatalf("the receiver follows %d, expected %d", receiver.leaderID, getRaftID(leader.self))
+	}
+	event := SnapshotReceived{From: 1, LeaderTerm: receiver.leaderTerm, Snapshot: abandoned.store.CreateSnapshot()}
+	err := errors.Join(receiver.replica.CheckMember(1), abandoned.replica.CheckMember(0), receiver.replica.CheckSnapshot(event))
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil, "a follower may install a snapshot that its leader's history contradicts")
 }
 
 func TestCheckpointOfOldDisksLeavesCommittedLogUnchanged(t *testing.T) {
