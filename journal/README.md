@@ -207,6 +207,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
+- [Review of the fixes of log release, lost rows and leaderless repairs](experiments/testing/review-of-storage-fixes.md)
 - [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
@@ -215,6 +216,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
+- [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
 
 ## Bugs
 
@@ -448,10 +450,12 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
+- [A slight overload was detected only after clients timed out](bugs/overload/slight-overload-was-detected-late.md)
 - [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
 - [Three load tests held only at some seeds](bugs/overload/starved-leader-detected-overload-late.md)
 - [Requests without an answer for two minutes](bugs/overload/unanswered-on-starved-cores.md)
+- [A slow link with a varying delay shed checkouts (U53)](bugs/overload/varying-link-delay-shed-checkouts.md)
 - [One waiting item gave 701 other items of a large batch 503](bugs/overload/waiting-item-failed-large-batch.md)
 - [Refunds that waited for a failed group blocked all other refunds](bugs/overload/waiting-refunds-blocked-other-refunds.md)
 
@@ -574,6 +578,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### bugs/storage
 
 - [A blocked group kept the shared log until the disks were full (N156)](bugs/storage/blocked-group-pinned-log.md)
+- [A group that waits for a lost row stops its whole replica set after a reboot (open)](bugs/storage/blocked-group-stops-rebooted-set.md)
 - [A bad block behind an intact page cache was never repaired](bugs/storage/cached-bad-blocks.md)
 - [The page cache hid a bad manifest](bugs/storage/cached-bad-manifest.md)
 - [A replaced disk received three snapshots at once](bugs/storage/concurrent-snapshots.md)
@@ -593,6 +598,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
 - [Three effects of damaged rows that remain open (N154, N155)](bugs/storage/open-effects-of-lost-rows.md)
 - [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
+- [A member can pull the snapshot of a given-up history (the rest of N119)](bugs/storage/pulled-snapshot-of-abandoned-disk.md)
 - [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
 - [A pull from a slow member kept the leader's snapshots out](bugs/storage/slow-pull-excluded-leader-snapshot.md)
