@@ -1,6 +1,7 @@
 package grouptime
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,9 +22,16 @@ type testGroup struct {
 	gate       version.Gate
 }
 
-func newTestGroup() *testGroup {
+// runAtEachVersion covers the readings without a round trip, which members send before version.Second.
+func runAtEachVersion(t *testing.T, test func(t *testing.T, active version.Version)) {
+	for active := version.Initial; active <= version.Supported.Max; active++ {
+		t.Run(fmt.Sprint("version ", active), func(t *testing.T) { test(t, active) })
+	}
+}
+
+func newTestGroup(active version.Version) *testGroup {
 	g := &testGroup{now: time.Now()}
-	g.gate.Activate(version.Supported.Max)
+	g.gate.Activate(active)
 	group := &layout.Group{Members: [layout.ReplicaCount]layout.NodeID{0, 1, 2, 3, 4}}
 	for _, node := range group.Members {
 		g.clocks[node] = NewMajorityClock(group, message.Outbox{Self: message.Address{Node: node}, Sender: g, VersionGate: &g.gate})
@@ -59,112 +67,127 @@ func (g *testGroup) requireError(t *testing.T, timestamp int64, expected time.Du
 }
 
 func TestMinorityOfWrongClocksHasNoEffect(t *testing.T) {
-	for name, test := range map[string]struct {
-		wallErrors [layout.ReplicaCount]time.Duration
-		isDown     [layout.ReplicaCount]bool
-	}{
-		"own clock ahead":        {wallErrors: [...]time.Duration{50 * year, 0, 0, 0, 0}},
-		"two ahead":              {wallErrors: [...]time.Duration{50 * year, 0, year, 0, 0}},
-		"two behind":             {wallErrors: [...]time.Duration{-time.Hour, -year, 0, 0, 0}},
-		"one ahead, one behind":  {wallErrors: [...]time.Duration{-time.Hour, time.Hour, 0, 0, 0}},
-		"two ahead and two down": {[...]time.Duration{year, year, 0, 0, 0}, [...]bool{3: true, 4: true}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newTestGroup()
-			g.wallErrors, g.isDown = test.wallErrors, test.isDown
-			g.runFor(5 * time.Second)
-			g.requireError(t, g.clocks[0].GetTime(g.readClock(0)), 0)
-		})
-	}
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		for name, test := range map[string]struct {
+			wallErrors [layout.ReplicaCount]time.Duration
+			isDown     [layout.ReplicaCount]bool
+		}{
+			"own clock ahead":        {wallErrors: [...]time.Duration{50 * year, 0, 0, 0, 0}},
+			"two ahead":              {wallErrors: [...]time.Duration{50 * year, 0, year, 0, 0}},
+			"two behind":             {wallErrors: [...]time.Duration{-time.Hour, -year, 0, 0, 0}},
+			"one ahead, one behind":  {wallErrors: [...]time.Duration{-time.Hour, time.Hour, 0, 0, 0}},
+			"two ahead and two down": {[...]time.Duration{year, year, 0, 0, 0}, [...]bool{3: true, 4: true}},
+		} {
+			t.Run(name, func(t *testing.T) {
+				g := newTestGroup(active)
+				g.wallErrors, g.isDown = test.wallErrors, test.isDown
+				g.runFor(5 * time.Second)
+				g.requireError(t, g.clocks[0].GetTime(g.readClock(0)), 0)
+			})
+		}
+	})
 }
 
 func TestClockIsUnknownWithoutMajority(t *testing.T) {
-	g := newTestGroup()
-	g.isDown = [...]bool{2: true, 3: true, 4: true}
-	if g.runFor(time.Minute); g.clocks[0].IsKnown() {
-		t.Fatal("the clock is known from two readings")
-	}
-	g.isDown[2] = false
-	if g.runFor(queryInterval); !g.clocks[0].IsKnown() || !g.clocks[2].IsKnown() {
-		t.Fatal("the clock is unknown after the first query of a third member")
-	}
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		g := newTestGroup(active)
+		g.isDown = [...]bool{2: true, 3: true, 4: true}
+		if g.runFor(time.Minute); g.clocks[0].IsKnown() {
+			t.Fatal("the clock is known from two readings")
+		}
+		g.isDown[2] = false
+		if g.runFor(queryInterval); !g.clocks[0].IsKnown() || !g.clocks[2].IsKnown() {
+			t.Fatal("the clock is unknown after the first query of a third member")
+		}
+	})
 }
 
 func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
-	g := newTestGroup()
-	g.runFor(time.Second)
-	source := NewSource(g.now, g.clocks[0], new(int64))
-	previous := source.IssueTimestamp(g.readClock(0))
-	for node := range g.wallErrors {
-		g.wallErrors[node] = -120 * time.Second
-	}
-	for range 200 {
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		g := newTestGroup(active)
 		g.runFor(time.Second)
-		timestamp := source.IssueTimestamp(g.readClock(0))
-		if timestamp < previous {
-			t.Fatalf("the timestamp %d follows %d", timestamp, previous)
+		source := NewSource(g.now, g.clocks[0], new(int64))
+		previous := source.IssueTimestamp(g.readClock(0))
+		for node := range g.wallErrors {
+			g.wallErrors[node] = -120 * time.Second
 		}
-		previous = timestamp
-	}
-	g.requireError(t, previous, -120*time.Second)
+		for range 200 {
+			g.runFor(time.Second)
+			timestamp := source.IssueTimestamp(g.readClock(0))
+			if timestamp < previous {
+				t.Fatalf("the timestamp %d follows %d", timestamp, previous)
+			}
+			previous = timestamp
+		}
+		g.requireError(t, previous, -120*time.Second)
+	})
 }
 
 func TestFirstTimestampFollowsReplicatedState(t *testing.T) {
-	g := newTestGroup()
-	g.runFor(time.Second)
-	for lead, expectedLead := range map[time.Duration]time.Duration{-time.Hour: 0, year: year} {
-		logged := g.now.Add(lead).UnixMilli()
-		source := NewSource(g.now, g.clocks[0], &logged)
-		g.requireError(t, source.IssueTimestamp(g.now), expectedLead)
-	}
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		g := newTestGroup(active)
+		g.runFor(time.Second)
+		for lead, expectedLead := range map[time.Duration]time.Duration{-time.Hour: 0, year: year} {
+			logged := g.now.Add(lead).UnixMilli()
+			source := NewSource(g.now, g.clocks[0], &logged)
+			g.requireError(t, source.IssueTimestamp(g.now), expectedLead)
+		}
+	})
 }
 
 func TestLogAdvancesOnlyToIssuedTimestamps(t *testing.T) {
-	g := newTestGroup()
-	g.runFor(time.Second)
-	source := NewSource(g.now, g.clocks[0], new(int64))
-	first := source.IssueTimestamp(g.now)
-	second := source.IssueTimestamp(g.now.Add(time.Second))
-	if logged, isNeeded := source.AdvanceLog(first); !isNeeded || logged != second {
-		t.Errorf("AdvanceLog(%d) returned %d and %t, expected %d", first, logged, isNeeded, second)
-	}
-	for _, timestamp := range []int64{first, second, second + year.Milliseconds()} {
-		if logged, isNeeded := source.AdvanceLog(timestamp); isNeeded {
-			t.Errorf("AdvanceLog(%d) returned %d, although %d is proposed", timestamp, logged, second)
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		g := newTestGroup(active)
+		g.runFor(time.Second)
+		source := NewSource(g.now, g.clocks[0], new(int64))
+		first := source.IssueTimestamp(g.now)
+		second := source.IssueTimestamp(g.now.Add(time.Second))
+		if logged, isNeeded := source.AdvanceLog(first); !isNeeded || logged != second {
+			t.Errorf("AdvanceLog(%d) returned %d and %t, expected %d", first, logged, isNeeded, second)
 		}
-	}
+		for _, timestamp := range []int64{first, second, second + year.Milliseconds()} {
+			if logged, isNeeded := source.AdvanceLog(timestamp); isNeeded {
+				t.Errorf("AdvanceLog(%d) returned %d, although %d is proposed", timestamp, logged, second)
+			}
+		}
+	})
 }
 
 func TestSourceIsAheadOnlyAfterMajorityIsSetBack(t *testing.T) {
-	for name, test := range map[string]struct {
-		wallErrors [layout.ReplicaCount]time.Duration
-		isDown     [layout.ReplicaCount]bool
-		isAhead    bool
-	}{
-		"three set back":              {wallErrors: [...]time.Duration{0, 0, -time.Hour, -time.Hour, -time.Hour}, isAhead: true},
-		"three set back and two down": {[...]time.Duration{-time.Hour, -time.Hour, -time.Hour, 0, 0}, [...]bool{3: true, 4: true}, true},
-		"two set back":                {wallErrors: [...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}},
-		"two set back and two down":   {[...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}, [...]bool{3: true, 4: true}, false},
-		"all set back slightly":       {wallErrors: [...]time.Duration{-MaxLead, -MaxLead, -MaxLead, -MaxLead, -MaxLead}},
-	} {
-		g := newTestGroup()
-		g.runFor(5 * time.Second)
-		source := NewSource(g.now, g.clocks[0], new(int64))
-		source.IssueTimestamp(g.now)
-		g.wallErrors, g.isDown = test.wallErrors, test.isDown
-		if g.runFor(2 * readingInterval); source.IsAhead(g.readClock(0)) != test.isAhead {
-			t.Errorf("%s: IsAhead returned %t", name, !test.isAhead)
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		for name, test := range map[string]struct {
+			wallErrors [layout.ReplicaCount]time.Duration
+			isDown     [layout.ReplicaCount]bool
+			isAhead    bool
+		}{
+			"three set back":              {wallErrors: [...]time.Duration{0, 0, -time.Hour, -time.Hour, -time.Hour}, isAhead: true},
+			"three set back and two down": {[...]time.Duration{-time.Hour, -time.Hour, -time.Hour, 0, 0}, [...]bool{3: true, 4: true}, true},
+			"two set back":                {wallErrors: [...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}},
+			"two set back and two down":   {[...]time.Duration{-time.Hour, -time.Hour, 0, 0, 0}, [...]bool{3: true, 4: true}, false},
+			"all set back slightly":       {wallErrors: [...]time.Duration{-MaxLead, -MaxLead, -MaxLead, -MaxLead, -MaxLead}},
+		} {
+			g := newTestGroup(active)
+			g.runFor(5 * time.Second)
+			source := NewSource(g.now, g.clocks[0], new(int64))
+			source.IssueTimestamp(g.now)
+			g.wallErrors, g.isDown = test.wallErrors, test.isDown
+			expected := test.isAhead && active >= version.Second // Without a round trip, a delayed reading looks like a slow clock.
+			if g.runFor(2 * readingInterval); source.IsAhead(g.readClock(0)) != expected {
+				t.Errorf("%s: IsAhead returned %t", name, !expected)
+			}
 		}
-	}
+	})
 }
 
 func TestTimeOfDownMembersIsConfirmedBesideSlowClock(t *testing.T) {
-	g := newTestGroup()
-	g.runFor(5 * time.Second)
-	g.isDown[3], g.isDown[4], g.wallErrors[1] = true, true, -time.Hour
-	g.runFor(time.Minute)
-	if earlier := g.now.Add(-2 * readingInterval).UnixMilli(); g.clocks[0].ConfirmTime(earlier) != earlier || !g.clocks[0].IsAccurate(g.now) {
-		t.Errorf("ConfirmTime(%d) returned %d, and IsAccurate %t", earlier, g.clocks[0].ConfirmTime(earlier), g.clocks[0].IsAccurate(g.now))
-	}
-	g.requireError(t, g.clocks[0].GetTime(g.now), 0)
+	runAtEachVersion(t, func(t *testing.T, active version.Version) {
+		g := newTestGroup(active)
+		g.runFor(5 * time.Second)
+		g.isDown[3], g.isDown[4], g.wallErrors[1] = true, true, -time.Hour
+		g.runFor(time.Minute)
+		if earlier := g.now.Add(-2 * readingInterval).UnixMilli(); g.clocks[0].ConfirmTime(earlier) != earlier || !g.clocks[0].IsAccurate(g.now) {
+			t.Errorf("ConfirmTime(%d) returned %d, and IsAccurate %t", earlier, g.clocks[0].ConfirmTime(earlier), g.clocks[0].IsAccurate(g.now))
+		}
+		g.requireError(t, g.clocks[0].GetTime(g.now), 0)
+	})
 }
