@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core"
-	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -30,9 +29,7 @@ type Node struct {
 	clockOffset time.Duration
 	// monotonicJump is the part of clockOffset by which running processes have seen their monotonic clock jump.
 	monotonicJump time.Duration
-	// isClockSetBack means that SetClock has lowered clockOffset by over grouptime.MaxLead.
-	isClockSetBack bool
-	Process        *process // nil while the node is down
+	Process       *process // nil while the node is down
 	// HasOtherHistory exempts the node's replicas from the comparison with the others.
 	HasOtherHistory bool
 	machineState
@@ -69,7 +66,7 @@ func (n *Node) readClock() time.Time { return clockEpoch.Add(n.Now + n.clockOffs
 // SetClock makes the node's clock differ from the true time by offset. An actor's time is monotonic, so the process restarts.
 func (n *Node) SetClock(offset time.Duration) {
 	n.StopProcess(false)
-	n.clockOffset, n.isClockSetBack = offset, n.isClockSetBack || n.clockOffset-offset > grouptime.MaxLead
+	n.clockOffset = offset
 	n.StartProcess()
 }
 

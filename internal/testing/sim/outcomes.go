@@ -76,14 +76,11 @@ func (o *outcome) observeAt(returnTime int64) { o.returnTime = min(o.returnTime,
 func newChecker(s *Simulation) *checker {
 	c := &checker{Simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
 	c.holds = map[schema.OrderID]*outcome{}
+	records := map[layout.GroupID][]schema.Record{}
 	for _, group := range s.Layout.ListGroups(layout.Order) {
-		var previous schema.Record
 		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(key, encoded []byte) bool {
-			if record := MustDecode(schema.DecodeRecord(encoded)); len(key) == schema.AttemptKeySize { // A restored key is longer.
-				if record.CreatedAt < previous.CreatedAt && !s.mayTimeDecrease(group) {
-					Failf("decreasing time: attempt %v has %d, and attempt %v has %d", previous.Attempt, previous.CreatedAt, record.Attempt, record.CreatedAt)
-				}
-				previous = record
+			if len(key) == schema.AttemptKeySize { // A restored key is longer.
+				records[group.ID] = append(records[group.ID], MustDecode(schema.DecodeRecord(encoded)))
 			}
 			c.addOutcome(group.ID, encoded)
 			return true
@@ -95,6 +92,9 @@ func newChecker(s *Simulation) *checker {
 		} else if o.request.Cart.Hold != nil {
 			c.linkHoldEnd(o)
 		}
+	}
+	for _, group := range s.Layout.ListGroups(layout.Order) {
+		c.checkTimestampOrder(group, records[group.ID])
 	}
 	return c
 }

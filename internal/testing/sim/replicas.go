@@ -106,18 +106,26 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 	h.Committed = append(h.Committed, entry)
 }
 
-// checkCommandTypes keeps the registry of commands true. It skips the rare compressed entry, which starts with an overlong 0.
+// checkCommandTypes keeps the registry of commands true.
 func (s *Simulation) checkCommandTypes(group *layout.Group, entry raftlog.Entry) {
+	for _, encoded := range listCommands(entry) {
+		if err := command.CheckProposal(group.Kind, encoded[0], s.getClusterVersion()); err != nil {
+			Failf("unregistered command: in group %s, %v", group.Name, err)
+		}
+	}
+}
+
+// listCommands returns none for the rare compressed entry, which starts with an overlong 0.
+func listCommands(entry raftlog.Entry) (commands [][]byte) {
 	if bytes.HasPrefix(entry.Data, []byte{0x80, 0}) {
-		return
+		return nil
 	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
 		if encoded := reader.ReadBytes(); len(encoded) > 0 {
-			if err := command.CheckProposal(group.Kind, encoded[0], s.getClusterVersion()); err != nil {
-				Failf("unregistered command: in group %s, %v", group.Name, err)
-			}
+			commands = append(commands, encoded)
 		}
 	}
+	return commands
 }
 
 func (p *process) checkReplicaState(replica *replication.Replica) {

@@ -84,12 +84,13 @@ func (s *Simulation) findLogicalTime(group layout.GroupID, timestamp int64) (log
 }
 
 // checkSaleTime checks that a sale has not applied to an outcome before the majority's clocks had reached its start.
-// A timestamp by which no sale has applied is only an estimate.
+// A timestamp by which no sale has applied is an estimate, which only a jump of a monotonic clock can advance.
 func (c *checker) checkSaleTime(o *outcome) {
 	isReached := func(timestamp int64) bool {
 		logicalTime, isFound := c.findLogicalTime(o.request.Group, timestamp)
 		return isFound && logicalTime < o.returnTime
 	}
+	maxLead := min(c.getGroupClock(o.request.Group).maxJump, grouptime.MaxLead)
 	isCart := o.request.Operation == schema.Hold || o.request.Operation == schema.Checkout && o.request.Cart.Hold == nil
 	for _, line := range o.request.Cart.Lines {
 		sales, earlyCount := o.write.Sales[string(line.SKU)], 0
@@ -100,18 +101,14 @@ func (c *checker) checkSaleTime(o *outcome) {
 			if !isReached(sale.StartsAt) {
 				earlyCount++
 			}
-			isJudged := isCart && (o.Code == schema.OK || o.Code == schema.PriceChanged && bytes.Equal(o.SKU, line.SKU))
-			if isJudged && earlyCount == len(sales) || !isReached(sale.StartsAt-grouptime.MaxLead.Milliseconds()) {
+			isLineDeclined := (o.Code == schema.PriceChanged || o.Code == schema.PurchaseLimitExceeded) && bytes.Equal(o.SKU, line.SKU)
+			isJudged := isCart && (o.Code == schema.OK || isLineDeclined)
+			if isJudged && earlyCount == len(sales) || !isReached(sale.StartsAt-maxLead.Milliseconds()) {
 				Failf("early sale: %v has a time in %+v, which had not started", o, sale)
 			}
 			c.Counters["outcomes during a sale"]++
 		}
 	}
-}
-
-// mayTimeDecrease is true after a fault of a majority of a group's clocks. Their jumps also advance the time of a silent member.
-func (s *Simulation) mayTimeDecrease(group *layout.Group) bool {
-	return s.hasMajorityOf(group, func(n *Node) bool { return n.isClockSetBack }) || s.hasMajorityOf(group, (*Node).hasClockJumped)
 }
 
 func (n *Node) hasClockJumped() bool { return n.monotonicJump > 0 }
