@@ -22,4 +22,4 @@ Passing at once failed twice over. First attempts still waited too long, and a d
 
 **Test.** `TestHoldsOfSeveralSoldOutSKUsExpireOnTime` (sim).
 
-**Cost.** On slow links with continuous expiries, more buyers of a sold-out SKU get 503 instead of a decline. Where two vote latencies reach 700 ms, expiries pass at once. It needs cluster version 2.
+**Cost.** On slow links with continuous expiries, more buyers of a sold-out SKU get 503 instead of a decline; [a later fix](expiries-starved-declines.md) removes that for holds of one SKU. Where two vote latencies reach 700 ms, expiries pass at once. It needs cluster version 2.

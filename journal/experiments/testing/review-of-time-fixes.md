@@ -24,7 +24,7 @@ The history checker also reported a deposit whose `created_at` preceded its requ
 The third find did not show at cluster version 1, with or without the fix.
 
 **A recorded cost of the queue fixes, measured once.** With 80 ms between zones, 260 shoppers and 100 units in holds of 1 to 3 s, 206 of 3,657 requests got 503. 67b5aa4f answered all of 7,417, and granted 845 holds against 1,103.
-With 30 ms, and with 2 ms and 300 units, the builds did not differ.
+With 30 ms, and with 2 ms and 300 units, the builds did not differ. [Its cause and fix](../../bugs/commit/expiries-starved-declines.md) have their own entry.
 
 ## What held
 
@@ -46,6 +46,12 @@ With 30 ms, and with 2 ms and 300 units, the builds did not differ.
 | `grouptime_test.go` | The fixture activates the highest version | The same assertions, but **none now covers version 1**, where the second find is. |
 | `TestZoneDelayIsALowerBound` | Another round trip gives the same 3 ms | As strict. |
 | Golden files, `golden_test.go`, the two fuzz tests, `advanceClock` | New fields and entries, and a moved statement | As strict. |
+
+The three weak checks are now as strict as the table asks, and found no bug:
+
+- A timestamp may decrease only across a committed `TimeSetBack`, and not below its time. A refund or the end of a hold may inherit an older one from its subject. Of seeds 1 to 2,200, only one has such a decrease.
+- `checkSaleTime` allows the smaller of `maxJump` and 3 s, and nothing for a decline by a purchase limit.
+- Each test of `grouptime` runs at every cluster version. At version 1, `IsAhead` must be false, because readings have no round trip.
 
 No random run of the simulator bounds a timestamp from below, which is why it missed the finds.
 

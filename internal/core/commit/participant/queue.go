@@ -17,13 +17,15 @@ import (
 
 // A debit that a SKU's reservations leave undecided waits in that SKU's queue, without reserving anything. No later
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
-// A prepare with commit.Prepare.HasPriority counts as older than all others.
+// A purchase with commit.Prepare.HasPriority counts as older than all others.
 // When a credit is the oldest, all queued credits are reserved together. coordinator/scheduler/queueing.go shows why reservations end.
 
 const (
 	maxDrainTime = 10 * time.Second
 	// drainGenerationCount covers the pending credits, the debits that take their units, and variation.
 	drainGenerationCount = 3
+	// maxDebitDelay is how long expiries may keep a queue from draining. journal/bugs/commit/expiries-starved-declines.md has the trade-off.
+	maxDebitDelay = 700 * time.Millisecond
 	// A debit expires after expiryFactor stall timeouts. Those of a failed coordinator would otherwise take all later stock.
 	expiryFactor = 3
 	// firstOrdinaryRank is above every serial.
@@ -40,6 +42,10 @@ type prepareQueue struct {
 	heldQuantity int64
 	// drainTime estimates how long the debits need to exhaust the stock while no credit passes, or is 0.
 	drainTime time.Duration
+	// undrainedSince is the time from which debits have waited without a break, or the zero time.
+	undrainedSince time.Time
+	// hasMultiRowCredits means that a credit with a timeout has come from a transaction with other rows.
+	hasMultiRowCredits bool
 }
 
 // getStallTimeout returns the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the
@@ -77,7 +83,7 @@ type queuedPrepare struct {
 func (q *queuedPrepare) hasPriority() bool { return q.rank < firstOrdinaryRank }
 
 func getRank(pending *pendingPrepare, prepare *decodedPrepare) uint64 {
-	if prepare.HasPriority {
+	if prepare.HasPriority && prepare.Changes[0].Kind == commit.Purchase {
 		return pending.serial
 	}
 	return firstOrdinaryRank + pending.serial
@@ -128,6 +134,9 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
 	pending.queued = &queuedPrepare{pending, getRank(pending, prepare), coordinator, p.now, time.Duration(prepare.QueueTimeout) * time.Millisecond, getEffect(change)}
+	if prepare.QueueTimeout > 0 && !pending.queued.IsDebit() && (prepare.HasPriority || len(prepare.Changes) > 1) {
+		q.hasMultiRowCredits = true
+	}
 	index, _ := slices.BinarySearchFunc(q.prepares, pending.queued.rank, func(queued *queuedPrepare, rank uint64) int { return cmp.Compare(queued.rank, rank) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
 	return q
@@ -189,6 +198,11 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	if q.prepares = slices.DeleteFunc(q.prepares, hasLeft); q.isStalled && !wasStalled {
 		p.reportStall(q)
 	}
+	if !isBehindDebit {
+		q.undrainedSince = time.Time{}
+	} else if q.undrainedSince.IsZero() {
+		q.undrainedSince = now
+	}
 	mayReserveAll, deadline := len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit), q.getCreditDeadline()
 	if mayReserveAll || !deadline.IsZero() && !now.Before(deadline) {
 		for _, queued := range q.prepares {
@@ -248,12 +262,16 @@ func (p *Participant) getFreeQuantity(q *prepareQueue, row *escrow.Row) int64 {
 }
 
 // getCreditDeadline returns when the first credit's timeout ends, or the zero time. All credits with a timeout are then
-// reserved together, which leaves the debits a time without credits.
+// reserved together, which leaves the debits a time without credits. On slow links that time is too short for a No, so
+// there is no deadline after maxDebitDelay. A credit with other rows always needs one, since it delays their queues too.
 func (q *prepareQueue) getCreditDeadline() (deadline time.Time) {
 	for _, queued := range q.prepares {
 		if queued.pending != nil && queued.timeout > 0 && !queued.IsDebit() {
 			deadline = message.GetEarlier(deadline, queued.queuedAt.Add(queued.timeout))
 		}
+	}
+	if !q.hasMultiRowCredits && !q.undrainedSince.IsZero() && deadline.Sub(q.undrainedSince) >= maxDebitDelay {
+		return time.Time{}
 	}
 	return deadline
 }

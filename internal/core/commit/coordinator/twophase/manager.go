@@ -215,6 +215,7 @@ func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 	*prepare = commit.Prepare{Sequence: a.Sequence, CreatedAt: a.CreatedAt, Changes: prepare.Changes[:0]}
 	if a.CreditTimeout > 0 {
 		prepare.QueueTimeout = uint32(max(a.CreditTimeout-2*a.EstimateVoteLatency(), time.Millisecond).Milliseconds())
+		prepare.HasPriority = len(a.Branches) > 1
 	}
 	for i := range branch.Changes {
 		prepare.Changes = append(prepare.Changes, branch.Changes[i].Change)

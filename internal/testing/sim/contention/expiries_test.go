@@ -1,0 +1,83 @@
+package contention
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
+	"heathmoor.example/checkoutdb/internal/testing/sim"
+)
+
+type holdLoadResult struct {
+	unansweredCount              int
+	expiryCount, lateExpiryCount uint64
+}
+
+// runHoldLoad keeps skuCount SKUs sold out with holds of 1 to 3 s, and calls check for each seed. Each hold has all SKUs.
+// A worker sends one at a time, and stops at one without an outcome.
+func runHoldLoad(t *testing.T, skuCount int, linkDelay time.Duration, check func(holdLoadResult)) {
+	const workerCount, singleUnitWorkerCount, duration = 260, 220, 12 * time.Second
+	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *sim.Scenario) {
+		s := sim.NewSale(base)
+		var skus [][]byte
+		for i := range skuCount {
+			skus = append(skus, s.CreateFreeSKU(fmt.Append(nil, "hot-", i), 100, schema.NoPurchaseLimit))
+		}
+		s.LinkDelay = linkDelay
+		s.RunFor(3 * time.Second)
+		endAt, result := s.Now+duration, holdLoadResult{}
+		var sendHold func(quantity int64)
+		sendHold = func(quantity int64) {
+			hold := newHold(s, fmt.Append(nil, len(s.History.Requests)), 1+s.Random.Int64N(3), skus...)
+			for i := range hold.Cart.Lines {
+				hold.Cart.Lines[i].Quantity = quantity
+			}
+			result.unansweredCount++
+			s.Send(hold).OnAnswer = func(*sim.Call) {
+				if result.unansweredCount--; s.Now < endAt {
+					s.Schedule(s.DrawDuration(400*time.Millisecond), func() { sendHold(quantity) })
+				}
+			}
+		}
+		for i := range int64(workerCount) {
+			sendHold(1 + 2*(i/singleUnitWorkerCount))
+		}
+		s.RunFor(duration + time.Second + gateway.DefaultTimeout)
+		for group := range layout.GroupID(2) {
+			status := s.GetLeader(group).GetStatus(group)
+			result.expiryCount += status.ExpiredHolds
+			result.lateExpiryCount += status.LateExpiries
+		}
+		sim.RequireEqual("whether units were held repeatedly", result.expiryCount > 200, true)
+		check(result)
+	})
+}
+
+func TestContinuousExpiriesLeaveNoHoldWithoutOutcome(t *testing.T) {
+	runHoldLoad(t, 1, 40*time.Millisecond, func(result holdLoadResult) {
+		sim.RequireEqual("the number of holds without an outcome", result.unansweredCount, 0)
+	})
+}
+
+func TestHoldsOfOneSoldOutSKUExpireOnTime(t *testing.T) {
+	runHoldLoad(t, 1, 20*time.Millisecond, func(result holdLoadResult) {
+		sim.RequireEqual("the number of holds without an outcome", result.unansweredCount, 0)
+		sim.RequireEqual("the number of late expiries", result.lateExpiryCount, 0)
+	})
+}
+
+func TestSellOutOverSlowLinksDelaysExpiriesAsExpected(t *testing.T) {
+	runHoldLoad(t, 1, 60*time.Millisecond, func(result holdLoadResult) {
+		knownissue.ExpectFailure(t, knownissue.Deterministic, result.lateExpiryCount > 0, "%d of %d expiries were late", result.lateExpiryCount, result.expiryCount)
+	})
+}
+
+func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
+	runHoldLoad(t, 2, 60*time.Millisecond, func(result holdLoadResult) {
+		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
+	})
+}
