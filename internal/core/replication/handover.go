@@ -23,12 +23,11 @@ type UnkeyedWriter interface {
 // maxPreparedTicks is for how long the replica's answer to a TransferPending holds, with a margin.
 const maxPreparedTicks = int(MaxHandoverDelay / TickInterval / 2)
 
-// publishPreparedTick answers the last TransferPending. Before the replica has received one, it could start a write at any moment.
-func (r *Replica) publishPreparedTick(now time.Time) {
-	if r.pendingTransfer == nil {
-		return
-	}
-	if writer, isWriter := r.machine.(UnkeyedWriter); !isWriter || r.proposer == nil || !writer.HasUnkeyedWrites(now) {
+// publishUnkeyedWrites also answers the last TransferPending. Before the replica has received one, it could start a write at any moment.
+func (r *Replica) publishUnkeyedWrites(now time.Time) {
+	writer, isWriter := r.machine.(UnkeyedWriter)
+	hasWrites := isWriter && r.proposer != nil && writer.HasUnkeyedWrites(now)
+	if r.hasUnkeyedWrites.Store(hasWrites); r.pendingTransfer != nil && !hasWrites {
 		r.preparedUntilTick.Store(int64(r.pendingTransfer.tick + maxPreparedTicks))
 		r.pendingTransfer = nil
 	}
@@ -39,7 +38,11 @@ func (g *raftGroup) prepareTransfer() (isPrepared bool) {
 	g.postToReplica(TransferPending{g.host.tickCount})
 	t := &g.transfer
 	isImpaired := !g.host.isDraining && g.getCondition(g.self) >= liveness.Degraded
-	if int64(g.host.tickCount) >= g.replica.preparedUntilTick.Load() && !isImpaired && t.handoverTicks < int(MaxHandoverDelay/TickInterval) {
+	mayWrite := g.replica.hasUnkeyedWrites.Load()
+	if g.host.isDraining { // A leader that moves for its load would wait behind its replica's queue, which grows meanwhile.
+		mayWrite = int64(g.host.tickCount) >= g.replica.preparedUntilTick.Load()
+	}
+	if mayWrite && !isImpaired && t.handoverTicks < int(MaxHandoverDelay/TickInterval) {
 		t.handoverTicks++
 		return false
 	}

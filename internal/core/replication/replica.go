@@ -99,6 +99,8 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
+	// hasUnkeyedWrites is that of an UnkeyedWriter as of the last Flush.
+	hasUnkeyedWrites atomic.Bool
 	// pendingTransfer is nil unless it awaits its answer. Before the Host's preparedUntilTick, the replica has no unkeyed write.
 	pendingTransfer   *TransferPending
 	preparedUntilTick atomic.Int64
@@ -393,7 +395,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 		wakeAt = message.GetEarlier(wakeAt, r.checkpointAt)
 	}
 	r.publishReconciliation()
-	r.publishPreparedTick(now)
+	r.publishUnkeyedWrites(now)
 	r.publishStatus()
 	return wakeAt
 }

@@ -187,11 +187,12 @@ func TestCrowdedProxyReusesConnectionsToNodes(t *testing.T) {
 // Idle connections have descriptors that the requests for other servers need.
 func TestBurstLeavesFewIdleConnectionsToNodes(t *testing.T) {
 	const requestCount, maxReusedCount = 450, 10 * maxIdleUnsharedCount
-	var sourceAddresses sync.Map
+	var connections sync.Map
 	var reusedCount atomic.Int32
 	received, released := make(chan struct{}, requestCount), make(chan struct{}, requestCount)
 	p := startProxyWithoutAttemptTimeouts(t, Options{MaxConnectionCount: 1000}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
-		if _, isReused := sourceAddresses.LoadOrStore(r.RemoteAddr, true); isReused {
+		// Each connection has its own pointer to its local address. Source ports repeat among connections to different nodes.
+		if _, isReused := connections.LoadOrStore(r.Context().Value(http.LocalAddrContextKey), true); isReused {
 			reusedCount.Add(1)
 		}
 		received <- struct{}{}

@@ -18,7 +18,7 @@ Without a further limit of 200 new connections/s, that was a collapse of its own
 **Tests.** `TestAcceptQueueIsShorterThanConnectionLimit`, `TestCrowdedProxyReusesConnectionsToNodes`, `TestIdleConnectionsDoNotLockOutNewClient`, `TestFullProxyKeepsConnectionsWhileItAcceptsMany`.
 
 **What the first fix missed.** With reuse at any number of descriptors, two bursts of 3,900 lists left 4,000 to 7,000 idle HTTP/1.1 connections, and a third of 3,900 long polls then got 503. An independent tester (a model) found it.
-Each such server now keeps 32 (`TestBurstLeavesFewIdleConnectionsToNodes`), so a larger burst of lists opens new connections. As in the release, the descriptor budget has no share for idle connections:
+Each such server now keeps 32 (`TestBurstLeavesFewIdleConnectionsToNodes`), so a larger burst of lists opens new connections. That test once counted 322 for a limit of 320: it had identified connections by source port, which repeats among nodes. It now counts the connections themselves, and 450 without the limit. As in the release, the descriptor budget has no share for idle connections:
 a larger `maxconn` would keep the proxy from starting under a hard limit of 16,384.
 
 The tester also saw `TestUnavailableGroupOccupiesStreams` pass without the stream limit, since the outage rule freed the streams. It now runs without attempt timeouts, and fails without that limit.

@@ -4,8 +4,9 @@
 - **Cause:** a draining leader transferred to its zone's other member, which was draining too and ignored it. The group committed nothing until the transfer's timeout of 250 ms.
   Other leaders' unkeyed writes need that group, and their own transfers wait for them for only 200 ms.
   Also, the Host read whether its replica had such writes before the replica had heard of the transfer, so it could miss one on another thread.
-- **Fix:** a transfer to a member that has exited, or announces that it cannot lead, ends at the next tick, and a draining leader picks another. A transfer starts only after the replica has answered its `TransferPending`.
+- **Fix:** a transfer to a member that has exited, or announces that it cannot lead, ends at the next tick, and a draining leader picks another. A draining leader's transfer starts only after the replica has answered its `TransferPending`.
 - **Rejected:** preferring other zones. It does nothing for any other two nodes that stop together, and moves a leader away from its peers when only one node stops.
+- **Failed:** that wait before every transfer. Two load simulations failed: a saturated leader had 10 leader changes instead of at most 9, and one on a slow link a p99 of 578 ms after 5 s. So a transfer for load can still miss a write on another thread, which then gets 503.
 - **Wrong guess:** that a write in the replica's mailbox shows the second race in the simulator. That test passed without the fix, so the test asserts the order of the two steps.
 - **Tests:** `TestUnkeyedWritesSucceedAcrossStopOfLeadersZone`, `TestTransferToMemberThatDrainsIsRedirected`, `TestTransferWaitsUntilReplicaRefusesUnkeyedWrites`.
 - **Cost:** a planned transfer starts up to one tick (25 ms) later. The leader serves checkouts meanwhile. An impaired leader does not wait.
