@@ -206,6 +206,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
+- [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
 - [Review of the fixes of log release, lost rows and leaderless repairs](experiments/testing/review-of-storage-fixes.md)
 - [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
@@ -367,6 +368,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
 - [An authorization that the guide says to void can pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
+- [Continuous expiries kept a sold-out SKU from declining](bugs/commit/expiries-starved-declines.md)
 - [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
 - [A group's time stayed ahead of its corrected clocks (N104, U5)](bugs/commit/group-time-stayed-ahead.md)
 - [Another decline hid `authorization_used`](bugs/commit/hidden-authorization-used.md)
