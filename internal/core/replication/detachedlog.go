@@ -143,7 +143,7 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p := &g.peers[member]
 	if p.disk.last = (HistoryPoint{}); reader.HasMore() {
 		p.disk.last = ReadHistoryPoint(reader)
-	} else if !g.host.Outbox.VersionGate.Allows(version.Second) { // No request names its log's end, so any may exceed this log.
+	} else if g.set.hasKnownLoss() && !g.host.Outbox.VersionGate.Allows(version.Second) { // No request names its log's end, so any may exceed this log.
 		p.disk.last = HistoryPoint{Index: unnamedPoint.Index, Term: logTerm}
 	}
 	if reader.Err() != nil {
