@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,5 +74,26 @@ func TestLargeTopologyReachesAllSetsOverSeveralTicks(t *testing.T) {
 	}
 	if len(hasCopy) != setCount-1 {
 		t.Errorf("%d sets have a copy of %d bytes, expected %d", len(hasCopy), len(agent.copyPayload), setCount-1)
+	}
+}
+
+func TestRenewalIntervalIncludesAgeOfAdoptedRenewal(t *testing.T) {
+	for _, retention := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		for age, isRenewalExpected := range map[time.Duration]bool{-time.Hour: false, time.Second: false, minRenewalInterval + time.Second: true} {
+			n, topology := &agentNetwork{now: startTime}, newMovedTopology(layout.RetiredGroup)
+			index := slices.IndexFunc(topology.Groups, func(g layout.PlacedGroup) bool { return g.State == layout.RetiredGroup })
+			topology.Settings.RetiredGroupRetention = retention
+			topology.Groups[index].RetiredAt = startTime.Add(-time.Hour)
+			n.startAgents(topology, 7)
+			agent, renewed := n.agents[7], topology.Clone()
+			retiredAt := startTime.Add(max(minRenewedRetention-retention, 0) - age)
+			renewed.Groups[index].RetiredAt = retiredAt
+			agent.mergeTopology(renewed)
+			agent.hasRetiredFeedRead = true
+			agent.renewRetention(startTime)
+			if actual := agent.Topology.Groups[index].RetiredAt; actual.Before(retiredAt) || actual.After(retiredAt) != isRenewalExpected {
+				t.Errorf("retention %v, age %v: RetiredAt went from %v to %v, expected a renewal: %t", retention, age, retiredAt, actual, isRenewalExpected)
+			}
+		}
 	}
 }

@@ -46,10 +46,13 @@ func (a *Agent) renewRetention(now time.Time) {
 		return
 	}
 	interval := max(retention/renewalsPerRetention, minRenewalInterval)
-	if a.renewalTick > 0 && a.tickCount < a.renewalTick+uint64(interval/tickInterval) {
+	retiredAt := now.UTC().Add(max(minRenewedRetention-retention, 0))
+	// A node that was down or cut off learns of a renewal late. The ticks still apply if the clock that has made it was ahead.
+	isDue := func(g layout.PlacedGroup) bool { return isRetained(g) && retiredAt.Sub(g.RetiredAt) >= interval }
+	if a.renewalTick > 0 && a.tickCount < a.renewalTick+uint64(interval/tickInterval) && !slices.ContainsFunc(a.Topology.Groups, isDue) {
 		return
 	}
-	renewed, retiredAt := a.Topology.Clone(), now.UTC().Add(max(minRenewedRetention-retention, 0))
+	renewed := a.Topology.Clone()
 	for i, g := range renewed.Groups {
 		if isRetained(g) { // The clock that has set it may be ahead of this one.
 			renewed.Groups[i].RetiredAt = slices.MaxFunc([]time.Time{retiredAt, g.RetiredAt.Add(time.Millisecond)}, time.Time.Compare).Truncate(time.Millisecond)

@@ -19,3 +19,7 @@ Adding 12 s to every renewal failed the first test below, because the deletion c
 **Tests.** `TestRetentionLastsWhileRetiredFeedIsRead` and `TestRetiredFeedReadsBlockNoReplacement`.
 
 **Cost.** With a retention under 12 s, groups whose feed was read stay for up to 21 s after the last read. A lagging consumer keeps the retired groups' disk space and nodes. `retired_group_retention=0s` overrides that.
+
+**What the second fix broke.** A reviewer (a model) restarted a member that had missed a renewal. It counted the interval from its restart, so a cursor in use got 410.
+A node now also renews once `retired_at` is an interval old by its own clock. The ticks remain for a `retired_at` from a clock that is ahead.
+A node whose clock is ahead can renew once right after another, and its `retired_at` then keeps the others waiting. The test is `TestRenewalIntervalIncludesAgeOfAdoptedRenewal`.
