@@ -148,8 +148,9 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 		for _, index := range queue[:fanOut] {
 			w.addSegmentCall(segments[index], w.cursor.Positions[index], max((w.limit-w.itemCount)/fanOut, 1))
 		}
-		w.addSuccessorCall()
+		read := w.startSuccessorRead()
 		w.executeCalls()
+		w.awaitSuccessorRead(read)
 		// The position of a segment whose page is not used stays unchanged.
 		for i := 0; i < fanOut && w.hasSpace(); i++ {
 			index, response := queue[0], &w.Calls[i].Response
@@ -186,16 +187,6 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 		return false, false
 	}
 	return len(queue) == 0, true
-}
-
-// addSuccessorCall adds a read of an active group if all calls are for replaced ones, whose logs have ended before any
-// retirement of the cluster. Only recordStoppedGroups uses its response.
-func (e *exchange) addSuccessorCall() {
-	l := e.server.getLayout()
-	if !slices.ContainsFunc(e.Calls, func(call gateway.Call) bool { return l.Groups[call.Group].State == layout.ActiveGroup }) {
-		request := schema.Request{Operation: schema.ListOrders, Limit: 1}
-		e.Calls = append(e.Calls, gateway.Call{Group: l.FindGroup(layout.Order, l.Groups[e.Calls[0].Group].FirstSlot), Request: request.Append(nil)})
-	}
 }
 
 // addSegmentCall filters by the segment's slots, unless it is a whole group.

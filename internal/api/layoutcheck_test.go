@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/version"
@@ -119,10 +120,31 @@ func TestHeadLimitStillCoversCursorOfReplacedGroups(t *testing.T) {
 	}
 }
 
+func (f *fixture) serveInOrder(serve func(*gateway.Submission)) {
+	submissions := make(chan *gateway.Submission)
+	f.backend.diverted.Store(&submissions)
+	go func() {
+		for {
+			select {
+			case <-f.t.Context().Done():
+				return
+			case s := <-submissions:
+				serve(s)
+			}
+		}
+	}()
+}
+
+func (f *fixture) completeSubmission(s *gateway.Submission) {
+	f.backend.answerCalls(s.Calls)
+	s.OnDone()
+}
+
 func TestRetiredClusterRefusesFeedOfReplacedGroups(t *testing.T) {
 	f := newFixture(t, respondWithEmptyPage)
 	target := "GET /v1/events?limit=1&cursor=" + f.readNextCursor("GET /v1/events")
 	merged := f.mergeGroups(layout.Order, 1, version.Second)
+	f.serveInOrder(f.completeSubmission) // The successor then answers within maxSuccessorWait on any machine.
 	for successorCode, expectedStatus := range map[schema.Code]int{schema.ClusterRetired: http.StatusServiceUnavailable, schema.Unavailable: http.StatusOK} {
 		f.backend.setResponder(func(group layout.GroupID, _ *schema.Request) schema.Response {
 			if group == merged.ID {
@@ -135,4 +157,32 @@ func TestRetiredClusterRefusesFeedOfReplacedGroups(t *testing.T) {
 		response := f.send(target, "").expectResponse(expectedStatus)
 		expectEqual(t, "whether the connection closes", successorCode == schema.ClusterRetired, response.Close)
 	}
+}
+
+func TestFeedOfReplacedGroupsDoesNotAwaitSilentSuccessor(t *testing.T) {
+	f := newFixture(t, respondWithEmptyPage)
+	target := "GET /v1/events?limit=1&cursor=" + f.readNextCursor("GET /v1/events")
+	merged := f.mergeGroups(layout.Order, 1, version.Second)
+	f.backend.setResponder(func(layout.GroupID, *schema.Request) schema.Response {
+		var page schema.PageBuilder
+		page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Owner: []byte("ann")}).Append(nil), nil))
+		return schema.Response{Body: page.Finish([]byte{7, 0, 2}, true)}
+	})
+	successorReads := make(chan *gateway.Submission, 10)
+	f.serveInOrder(func(s *gateway.Submission) {
+		if s.Calls[len(s.Calls)-1].Group == merged.ID {
+			successorReads <- s
+		} else {
+			f.completeSubmission(s)
+		}
+	})
+	for range 3 {
+		f.send(target, "").expectResponse(http.StatusOK)
+	}
+	expectEqual(t, "the number of reads of the successor", 1, len(successorReads))
+	// A successor that always answers late still ends the feed.
+	overdue := <-successorReads
+	overdue.Calls[0].Response.Code = schema.ClusterRetired
+	overdue.OnDone()
+	f.send(target, "").expectResponse(http.StatusServiceUnavailable)
 }

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -127,9 +128,11 @@ type Server struct {
 	workers     []*worker
 	cpuSlots    cpuSlots
 	feedWatcher feedWatcher
-	handshakes  handshakeSet
-	timeouts    timeouts
-	isStopping  atomic.Bool
+	// successors maps a layout.GroupID to its *successorState.
+	successors sync.Map
+	handshakes handshakeSet
+	timeouts   timeouts
+	isStopping atomic.Bool
 	// stopped is closed when the listener has closed.
 	stopped chan struct{}
 }

@@ -12,4 +12,9 @@ and a second call must write nothing, or it would raise that mark at each start.
 
 **Tests.** `TestRetiredClusterRefusesFeedOfReplacedGroups`, `TestErasedLogHasNoRecordsAndServesNewGroup`, `TestLogWithUnknownGroupOrBelowItsMarkIsNotErased`.
 
-**Cost.** One more read for such a page, which waits for its timeout while that active group has no leader. The log's format is unchanged.
+**Cost.** One more read for such a page. The log's format is unchanged.
+
+**What the first fix broke.** A reviewer (a model) measured 5 s per page of healthy replaced groups while the active group had no quorum, because the page waited for that read.
+The read is now a submission of its own, for which pages wait until 500 ms after its start. While it is overdue, they start no other and use the result of the previous one.
+In the outage, one page per 5 s takes 0.5 s and the others about 10 ms. A plain short timeout was rejected: every page would pay it, and a distant successor could never end the feed.
+If the successor takes over 500 ms, a node of a retired cluster serves such pages until its first answer. The test is `TestFeedOfReplacedGroupsDoesNotAwaitSilentSuccessor`.
