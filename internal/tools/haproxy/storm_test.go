@@ -45,21 +45,24 @@ func writeProxyCertificate(t *testing.T) string {
 
 const pendingHandshakeCount = 60
 
-// handshakeFixture has a proxy that never forgets a client's timeout, so that its verdicts do not depend on the machine's load.
+// handshakeFixture has a proxy whose clock for the last client's timeout is frozen, so that its verdicts do not depend on the machine's load.
 type handshakeFixture struct {
 	*proxy
 	received chan struct{}
 }
 
-// newHandshakeFixture takes the time for which a connection counts as recent.
-func newHandshakeFixture(t *testing.T, recentPeriod string) *handshakeFixture {
+// newHandshakeFixture takes the time for which a connection counts as recent, and the constant age of a client's timeout.
+func newHandshakeFixture(t *testing.T, recentPeriod string, timeoutAgeSeconds int) *handshakeFixture {
+	const statusRule = "http-after-response set-status 503 if { status 400 }"
+	clockRule := fmt.Sprintf("http-after-response set-var(proc.frozen_date) date(%d) if { status 400 }\n    ", timeoutAgeSeconds)
 	f := &handshakeFixture{received: make(chan struct{}, 100)}
 	f.proxy = startProxyWithoutAttemptTimeouts(t, Options{CertificateFile: writeProxyCertificate(t), MaxConnectionCount: 1000}, newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Path, "stalled") {
 			f.received <- struct{}{}
 			<-r.Context().Done()
 		}
-	}), "client_left_at) le 2 ", "client_left_at) le 3600 ", "gpc0_rate(300ms)", "gpc0_rate("+recentPeriod+")")
+	}), statusRule, clockRule+statusRule, "{ date,sub(proc.client_left_at)", "{ var(proc.frozen_date),sub(proc.client_left_at)",
+		"gpc0_rate(300ms)", "gpc0_rate("+recentPeriod+")")
 	return f
 }
 
@@ -104,7 +107,7 @@ func (f *handshakeFixture) waitForIterations(conn *tls.Conn) {
 
 // To the proxy, recent silent connections look like handshakes that wait for the CPU.
 func TestHandshakeQueueIsShortOnlyWhileClientsTimeOut(t *testing.T) {
-	f := newHandshakeFixture(t, "1h")
+	f := newHandshakeFixture(t, "1h", 2)
 	pending := f.openSilentConnections()
 	var established []*tls.Conn
 	for range pendingHandshakeCount {
@@ -126,7 +129,7 @@ func TestHandshakeQueueIsShortOnlyWhileClientsTimeOut(t *testing.T) {
 }
 
 func TestSilentConnectionsBeforeFinishedHandshakeCauseNoReset(t *testing.T) {
-	f := newHandshakeFixture(t, "1h")
+	f := newHandshakeFixture(t, "1h", 2)
 	f.openSilentConnections()
 	f.abandonRequest(f.requireHandshake())
 	for range pendingHandshakeCount {
@@ -135,12 +138,21 @@ func TestSilentConnectionsBeforeFinishedHandshakeCauseNoReset(t *testing.T) {
 }
 
 func TestOldSilentConnectionsCauseNoReset(t *testing.T) {
-	f := newHandshakeFixture(t, "300ms")
+	f := newHandshakeFixture(t, "300ms", 2)
 	conn := f.requireHandshake()
 	f.openSilentConnections()
 	f.waitForIterations(conn)
 	f.abandonRequest(conn)
 	time.Sleep(700 * time.Millisecond) // A rate includes the previous period.
+	f.requireHandshake()
+}
+
+func TestOldClientTimeoutCausesNoReset(t *testing.T) {
+	f := newHandshakeFixture(t, "1h", 3)
+	conn := f.requireHandshake()
+	f.openSilentConnections()
+	f.waitForIterations(conn)
+	f.abandonRequest(conn)
 	f.requireHandshake()
 }
 

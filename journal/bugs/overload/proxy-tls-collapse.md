@@ -18,3 +18,6 @@ because accepted minus established connections includes those that wait for thei
 The rule now uses the queue's order: a reset also needs 48 connections accepted after the newest that finished its handshake, and 48 accepted within 300 ms.
 A thread therefore accepts at least about 160 per second, which a very slow key could not sustain. A burst of 48 silent connections still causes resets for up to 600 ms while clients time out.
 The tests are `TestSilentConnectionsBeforeFinishedHandshakeCauseNoReset` and `TestOldSilentConnectionsCauseNoReset`. The first test had asserted the wrong reset, and now opens its burst last.
+
+The tests first widened the window of 2 s to an hour, and a reviewer (a model) showed that they then passed with `client_left_at` set 10 s early. They now keep the window and freeze the clock that it reads:
+at 2 s after the client's timeout the proxy resets, and at 3 s it does not (`TestOldClientTimeoutCausesNoReset`). A reset is still shown only with a longer period than 300 ms, since a test cannot set the clock of a rate.

@@ -15,6 +15,8 @@ The second showed with SIGKILL and with SIGSTOP. Without the outage, and on 67b5
 
 Both scripts first missed their triggers: a new cursor starts in the successors, and with a cursor of several groups another member renews in time.
 
+Both are fixed, and the weakened test below is strict again for the window of 2 s. See `used-cursor-outlived-retention.md`, `leftovers-of-replaced-groups.md` and `proxy-tls-collapse.md` in `journal/bugs`.
+
 ## What held
 
 One run of each variant, with 40 accounts and no further load.
