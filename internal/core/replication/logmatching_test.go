@@ -56,9 +56,11 @@ func TestFollowerAcceptsAppendAfterFirstEntryOfEarlierRelease(t *testing.T) {
 	leader, follower := startMember(t, 0, state.Checkpoint{}, newStoredLog(entries, 0, 2)), startMember(t, 1, state.Checkpoint{}, newStoredLog(entries, 0, 2))
 	leader.winElection()
 	sent := leader.sent
-	for range 1000 {
+	for count := range maxRepeatedRejectionCount + 1 {
 		leader.sent = sent
-		leader.deliverMessages(follower)
+		if leader.deliverMessages(follower); count == 0 && follower.log.getLast() == leader.log.getLast() {
+			t.Fatal("the follower has accepted the first append without a comparison")
+		}
 	}
 	if actual, expected := follower.log.getLast(), leader.log.getLast(); actual != expected {
 		t.Fatalf("the follower's log ends at %v, expected %v", actual, expected)

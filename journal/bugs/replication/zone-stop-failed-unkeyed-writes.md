@@ -11,6 +11,11 @@
 - **Tests:** `TestUnkeyedWritesSucceedAcrossStopOfLeadersZone`, `TestTransferToMemberThatDrainsIsRedirected`, `TestTransferWaitsUntilReplicaRefusesUnkeyedWrites`.
 - **Cost:** a planned transfer starts up to one tick (25 ms) later. The leader serves checkouts meanwhile. An impaired leader does not wait.
 
+## Open: transfers that outlast the wait
+
+A second tester (a model) still had 2 to 10 such 503s in 41 to 52 stops on loaded cores, against 12 in 45 on 67b5aa4f. The order and payment transfers together outlasted the 200 ms; one burst after 65 ms is unexplained.
+Nothing applied twice. No fix was tried. `TestCreationFailsIfHandoverEndsBeforeItsWitnessAsExpected` shows it.
+
 ## Open: a gateway that has not heard of the transfer
 
 One simulator seed in 60 still failed when nodes exited at once. A gateway without recent traffic sends its next write to the exited node, and then to the new leader. It cannot know that the first copy never arrived.

@@ -35,7 +35,7 @@ A peer with an older position has itself returned to older disks, which this gro
 | Storing the verdict "diverged" | A disk that has never met the other history has none. It would also disable a latest disk that has met old ones. |
 | Only the points in the members' trailers, in every version | They precede the stream, so a disk that is swapped in between is noticed only with its first message. |
 | Naming the log's end at version 1 too | By its code, 67b5aa4f ignores the further fields, but they change a released message, which the frozen formats forbid. It would close the remainder below. |
-| That presumption in every unconfirmed group | Built. A third tester (a model) hung a group with it in 3 of 3 runs: after a power failure, two members without stores waited for the confirmation, which needed their votes once a third had died. |
+| That presumption in every unconfirmed group | Built. A third tester (a model) hung a group with it in 3 of 3 runs: after a power failure, two members without stores waited for the confirmation, which needed their votes once a third had died. Seed 138 of the topology simulation hung the metadata group in the same way, and passes without it. |
 | Requiring a leader on both sides | The first version did, before cluster version 2 and for pulled snapshots. An independent reviewer (a model) hung a group with it: three members without stores needed the checkpoint of one with a bad block, whose repair needed their votes. |
 
 **Cost.** One frame of about 20 bytes per repair request, and three fields in a checkpoint request.

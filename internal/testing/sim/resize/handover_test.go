@@ -109,3 +109,24 @@ func TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected(t *testing
 		sim.RequireEqual("the code of the retry", createExistingSKU(), schema.OK)
 	})
 }
+
+// The creation needs a witness from the payment group, which is itself changing its leader when a whole zone stops.
+func TestCreationFailsIfHandoverEndsBeforeItsWitnessAsExpected(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		leader := s.GetLeader(sim.InventoryGroup)
+		for _, n := range s.ListMembers(sim.PaymentGroup) {
+			n.BlockActors(replication.MaxHandoverDelay+100*time.Millisecond, message.GetGroupPort(sim.PaymentGroup))
+		}
+		request, isDone := schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{{Name: []byte("new")}}}, false
+		submission := &gateway.Submission{Calls: []gateway.Call{{Group: sim.InventoryGroup, Request: request.Append(nil)}}, Timeout: gateway.DefaultTimeout}
+		submission.OnDone = func() { isDone = true }
+		s.Client.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
+		s.RunFor(replication.TickInterval)
+		leader.PostEvent(message.ReplicationPort, replication.Drain{})
+		s.RunUntil("the answer", func() bool { return isDone })
+		code := submission.Calls[0].Response.Code
+		sim.RequireEqual("whether the code is ok or unavailable", code == schema.OK || code == schema.Unavailable, true)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "a creation of a new row is unavailable during a planned stop")
+	})
+}
