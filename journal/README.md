@@ -184,6 +184,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Cost per checkout up to 168 million orders](experiments/performance/orders-168-million.md)
 - [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)
 - [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
+- [A sale during the loss of a zone](experiments/performance/sale-in-zone-failure.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 - [Peak rates that short runs held were not sustained (open)](experiments/performance/sustained-peaks.md)
