@@ -40,7 +40,7 @@ type Submission struct {
 	FollowsBacklog bool
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
-	IsCancelled atomic.Bool
+	IsCancelled CancellationFlag
 	// Parent, if set, is the request of which this is a part. Its IsCancelled applies too.
 	Parent *Submission
 	// origin is the sender of a call that this node relays, or nil.
@@ -49,6 +49,21 @@ type Submission struct {
 	nextSharer     *Submission
 	remainingCount int
 	deadline       instant
+}
+
+// CancellationFlag is an atomic.Bool that also tells the gateway which call to inspect.
+type CancellationFlag struct {
+	atomic.Bool
+	// hint is an element of callBlock.mayBeCancelled. It can belong to a later call, which then is only inspected in vain.
+	hint atomic.Pointer[atomic.Bool]
+}
+
+// Store sets the flag before it reads hint, and the gateway sets hint before it reads the flag, so one sees the other.
+func (f *CancellationFlag) Store(isCancelled bool) {
+	f.Bool.Store(isCancelled)
+	if hint := f.hint.Load(); isCancelled && hint != nil {
+		hint.Store(true)
+	}
 }
 
 // isAbandoned reports whether the client has stopped waiting.

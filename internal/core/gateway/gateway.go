@@ -27,8 +27,8 @@ type pendingCall struct {
 	call       *Call // nil once it has completed
 	submission *Submission
 	work       admission.Work
-	// startedAt and group repeat what would otherwise cost a cache miss.
-	startedAt, sentAt instant
+	// deadline, group and operation repeat what would otherwise cost a sweep a cache miss.
+	startedAt, sentAt, deadline instant
 	// livenessCheckedAt is when the gateway first confirmed that the client waits, or 0. A later delay is no sign of congestion.
 	livenessCheckedAt instant
 	// copiesExpireAt is when no copy can start any longer.
@@ -36,6 +36,7 @@ type pendingCall struct {
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
 	roundNumber uint64
 	group       layout.GroupID
+	operation   schema.Operation
 	// copyCount counts the copies for the current leader that it has not refused.
 	copyCount int16
 	// unrefusedCount counts the copies, for any leader, that may have been executed.
@@ -224,6 +225,8 @@ func (g *Gateway) addPending(call *Call, submission *Submission, priority admiss
 	id, p := g.addCall()
 	cpucache.PrefetchFrom(p, 4*unsafe.Sizeof(*p))
 	p.call, p.submission, p.priority, p.group, p.startedAt, p.work = call, submission, priority, call.Group, g.now, admission.MeasureWork(call.Request)
+	p.deadline, p.operation = submission.deadline, schema.PeekOperation(call.Request)
+	g.watchCancellation(id, submission)
 	g.countPending(p)
 	g.pendingCount++
 	p.hasShortTimeout = g.needsShortTimeout(p)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"iter"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
@@ -15,11 +16,14 @@ const (
 	// maxSpareBlockCount covers the calls that one round completes.
 	maxSpareBlockCount = 32
 	// responseChunkSize is the number of responses whose cache misses overlap.
-	responseChunkSize     = 32
-	sweepPrefetchDistance = 16
+	responseChunkSize = 32
 )
 
-type callBlock [callBlockSize]pendingCall
+type callBlock struct {
+	calls [callBlockSize]pendingCall
+	// mayBeCancelled saves a sweep the cache miss of each call's Submission. Any goroutine may set an element.
+	mayBeCancelled [callBlockSize]atomic.Bool
+}
 
 // callQueue has the calls with the request IDs from firstID to nextID, some of which have completed. A backlog neither
 // moves calls nor touches more memory than they need.
@@ -36,7 +40,26 @@ func (q *callQueue) getCall(id uint64) *pendingCall {
 	if id-q.firstID >= q.nextID-q.firstID {
 		return nil
 	}
-	return &q.blocks[id/callBlockSize-q.firstID/callBlockSize][id%callBlockSize]
+	return &q.getBlock(id).calls[id%callBlockSize]
+}
+
+func (q *callQueue) getBlock(id uint64) *callBlock {
+	return q.blocks[id/callBlockSize-q.firstID/callBlockSize]
+}
+
+func (q *callQueue) getCancellationHint(id uint64) *atomic.Bool {
+	return &q.getBlock(id).mayBeCancelled[id%callBlockSize]
+}
+
+// watchCancellation precedes the first test of the submission's IsCancelled. That flag can notify only one call.
+func (q *callQueue) watchCancellation(id uint64, submission *Submission) {
+	hint, needsPolling := q.getCancellationHint(id), len(submission.Calls) > 1 || submission.Parent != nil
+	if hint.Load() != needsPolling {
+		hint.Store(needsPolling)
+	}
+	if !needsPolling {
+		submission.IsCancelled.hint.Store(hint)
+	}
 }
 
 // findPending returns nil once the call with the request ID id has completed.
@@ -45,12 +68,6 @@ func (q *callQueue) findPending(id uint64) *pendingCall {
 		return p
 	}
 	return nil
-}
-
-func (q *callQueue) prefetchSubmission(id uint64) {
-	if p := q.findPending(id); p != nil {
-		cpucache.PrefetchValue(p.submission)
-	}
 }
 
 // addCall returns a zero call.

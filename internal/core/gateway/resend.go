@@ -56,7 +56,7 @@ func (f *flow) observeAnswer(now instant, p *pendingCall, isReordered bool) {
 	}
 }
 
-func (p *pendingCall) getOperation() schema.Operation { return schema.PeekOperation(p.call.Request) }
+func (p *pendingCall) getOperation() schema.Operation { return p.operation }
 
 func (g *Gateway) getCopyDeadline(p *pendingCall) instant {
 	return min(p.sentAt+copyLifetime+g.groups[p.group].pathDelay, g.getDeadline(p))
@@ -108,7 +108,7 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 func (g *Gateway) isLost(p *pendingCall) bool {
 	f := g.getFlow(p)
 	provenAt := g.now - copyLifetime
-	if g.GetLeader(p.call.Group) != g.self {
+	if g.GetLeader(p.group) != g.self {
 		provenAt = max(provenAt, f.answeredSentAt)
 	}
 	return p.isRefused || p.isRelayed || provenAt-p.sentAt >= f.getResendTimeout()
@@ -119,19 +119,19 @@ func (g *Gateway) isHeldByLeader(p *pendingCall) bool {
 	return p.priority == admission.Urgent && !p.isRefused && p.getOperation() == schema.WatchEvents && g.now-p.startedAt < schema.MaxWatchDuration+minSilence
 }
 
+// sweepCalls reads only the queue for a call that keeps waiting.
 func (g *Gateway) sweepCalls() {
 	probeCount := 0
 	for id, p := range g.listPending() {
 		if g.now-p.startedAt < refusalDelay { // Nothing is due sooner, and under load most calls are younger.
 			return
 		}
-		g.prefetchSubmission(id + sweepPrefetchDistance)
 		if g.isHeldByLeader(p) {
 			continue
 		}
 		g.observeWait(p)
 		switch {
-		case g.checkAbandoned(p):
+		case (g.now > p.deadline || p.hasShortTimeout || g.getCancellationHint(id).Load()) && g.checkAbandoned(p):
 			g.abandonCall(id, p)
 		case !g.isOverdue(p):
 		case g.isLost(p):
