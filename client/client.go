@@ -165,7 +165,7 @@ func (c *Client) probeTargets(ctx context.Context) {
 	for _, n := range c.listNodes() {
 		if ctx.Err() == nil && (targets[n] || slices.Contains(c.endpoints, n)) {
 			probes.Go(func() error {
-				n.probe("/healthz")
+				n.probe(healthPath)
 				return nil
 			})
 		}
@@ -194,6 +194,7 @@ func (c *Client) getNode(scheme, address string, initialHealth health) *node {
 	if c.nodesByURL[baseURL] == nil {
 		n := &node{client: c, url: baseURL, scheme: scheme, address: address}
 		n.host, n.bulkHost = c.pool.NewHost(scheme, address), c.pool.NewHost(scheme, address)
+		n.host.EnablePings(healthPath)
 		n.setHealth(initialHealth)
 		c.nodes, c.nodesByURL[baseURL] = append(c.nodes, n), n
 	}

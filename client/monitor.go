@@ -102,6 +102,7 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 		activity, bulkActivity := n.host.Sweep(now), n.bulkHost.Sweep(now)
 		isBusy = isBusy || activity.IsBusy || bulkActivity.IsBusy
 		n.updateLatency(now, activity)
+		n.isPingOverdue.Store(activity.IsPingOverdue)
 		if !isClosed && n.probes.takeRequest(now) && n.getHealth() != healthy {
 			n.startPoll(func() { n.probe(c.getProbePath()) })
 		}

@@ -9,6 +9,8 @@ import (
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
+const healthPath = "/healthz"
+
 // health orders nodes from the best to the worst.
 type health int32
 
@@ -37,6 +39,8 @@ type node struct {
 	// expectedLatency is 0 until the node has answered. hasTrial lets one call measure a node that seems slow.
 	expectedLatency atomic.Int64
 	hasTrial        atomic.Bool
+	// isPingOverdue is that of the last sweep.
+	isPingOverdue atomic.Bool
 	// isPolling is set while a probe or a request for routes is in progress.
 	isPolling atomic.Bool
 	probes    pollSchedule

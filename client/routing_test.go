@@ -89,7 +89,7 @@ func TestRoutesOfResizedClusterReplaceTheOldOnes(t *testing.T) {
 }
 
 func TestSlowEndpointGetsOnlyTrialCalls(t *testing.T) {
-	slow, fast := new(node), new(node)
+	slow, fast := &node{host: new(httpclient.Host)}, &node{host: new(httpclient.Host)}
 	c := &Client{endpoints: []*node{slow, fast}}
 	countSelections := func() (count int) {
 		for range 1000 {

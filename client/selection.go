@@ -99,10 +99,10 @@ func (c *Client) selectEndpoint(excluded *node) *node {
 	for limit := healthy; ; limit++ {
 		if first := selectNode(c.endpoints, excluded, limit); first != nil {
 			second := selectNode(c.endpoints, first, limit)
-			if second != nil && second != excluded && first.isSlowerThan(second) && !first.hasTrial.Swap(false) {
-				return second
+			if second != nil && second != excluded && !second.isPingOverdue.Load() && first.isSlowerThan(second) && !first.hasTrial.Swap(false) {
+				first = second
 			}
-			return first
+			return c.selectByQueue(first, excluded)
 		}
 		if excluded != nil && excluded.isUsable(limit) {
 			return excluded
@@ -110,8 +110,26 @@ func (c *Client) selectEndpoint(excluded *node) *node {
 	}
 }
 
-// selectNode returns a random candidate other than excluded whose health is limit or better, or nil.
-func selectNode(candidates []*node, excluded *node, limit health) *node {
+// selectByQueue returns preferred or, while calls wait for a connection to it, the endpoint at which a call waits least.
+// All nodes share Config.MaxConnections, so one that has returned may get few of them.
+func (c *Client) selectByQueue(preferred, excluded *node) *node {
+	best, bestRatio := preferred, preferred.host.GetQueueRatio()
+	if bestRatio == 0 {
+		return best
+	}
+	start := rand.IntN(len(c.endpoints))
+	for i := 0; i < min(len(c.endpoints), maxCandidateCount) && bestRatio > 0; i++ {
+		n := c.endpoints[(start+i)%len(c.endpoints)]
+		if ratio := n.host.GetQueueRatio(); ratio < bestRatio && n != excluded && n.isUsable(healthy) && !n.isPingOverdue.Load() && !n.isSlowerThan(preferred) {
+			best, bestRatio = n, ratio
+		}
+	}
+	return best
+}
+
+// selectNode returns a random candidate other than excluded whose health is limit or better, or nil. One with an overdue
+// ping is its last choice: the nodes of a zone fail together, but are found silent one by one, and a call has few failovers.
+func selectNode(candidates []*node, excluded *node, limit health) (lastChoice *node) {
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -124,10 +142,13 @@ func selectNode(candidates []*node, excluded *node, limit health) *node {
 			index = rand.IntN(len(candidates))
 		}
 		if n := candidates[index%len(candidates)]; n != excluded && n.isUsable(limit) {
-			return n
+			if !n.isPingOverdue.Load() {
+				return n
+			}
+			lastChoice = cmp.Or(lastChoice, n)
 		}
 	}
-	return nil
+	return lastChoice
 }
 
 // isUsable reports whether the node's health is limit or better. It requests a probe of a node that is not healthy,

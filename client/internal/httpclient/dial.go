@@ -38,9 +38,13 @@ func (h *Host) dialForWaiting() {
 	if isHTTP1 {
 		maxDials = maxHTTP1Dials
 	}
+	if h.awaitsPing() && h.countSpareConnections() > 0 {
+		maxDials = 0
+	}
 	for range min(len(h.waiting), maxDials) - h.dialCount {
 		h.startDial(isHTTP1)
 	}
+	h.updateQueueRatio()
 }
 
 func (h *Host) addHTTP2Connection() {
@@ -72,7 +76,11 @@ func (h *Host) startDial(isHTTP1 bool) {
 	h.dialCount++
 	h.pool.connectionCount.Add(1)
 	go func() {
+		startedAt := Now()
 		socket, multiplexed, err := h.negotiate(isHTTP1)
+		if err == nil {
+			h.dialDuration.Store(int64(Now() - startedAt))
+		}
 		h.finishDial(socket, multiplexed, err)
 	}()
 }

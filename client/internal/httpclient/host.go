@@ -43,6 +43,8 @@ type Host struct {
 	spreadShift atomic.Int32
 	// waitingCount is the length of waiting.
 	waitingCount atomic.Int64
+	// queueRatio is the result of GetQueueRatio.
+	queueRatio atomic.Int64
 	// handoverCount counts the goroutines that hold exchanges between waiting and a connection. It rises under mutex.
 	handoverCount atomic.Int64
 
@@ -54,6 +56,7 @@ type Host struct {
 	idle             []*http1Connection
 	dialState
 	resolutionState
+	pingState
 	// latency covers the HTTP/1.1 responses since the last sweep. answeredAt is the time of the last sweep that found one.
 	latency    latencySum
 	answeredAt time.Duration
@@ -97,9 +100,8 @@ func (h *Host) enqueue(e *Exchange) bool {
 	case len(*h.accepting.Load()) > 0:
 		h.mutex.Unlock()
 		return false
-	case len(h.idle) > 0:
-		c := h.idle[len(h.idle)-1]
-		h.idle = h.idle[:len(h.idle)-1]
+	case len(h.idle) > h.countSpareConnections():
+		c := h.takeIdleConnection()
 		h.mutex.Unlock()
 		return c.send(e)
 	default:
@@ -110,11 +112,30 @@ func (h *Host) enqueue(e *Exchange) bool {
 	return true
 }
 
+// takeIdleConnection returns the one that was used last. The caller holds the mutex.
+func (h *Host) takeIdleConnection() *http1Connection {
+	c := h.idle[len(h.idle)-1]
+	h.idle = h.idle[:len(h.idle)-1]
+	return c
+}
+
 // setWaiting requires the mutex.
 func (h *Host) setWaiting(waiting []*Exchange) {
 	h.waiting = waiting
 	h.waitingCount.Store(int64(len(waiting)))
+	h.updateQueueRatio()
 }
+
+// updateQueueRatio requires the mutex.
+func (h *Host) updateQueueRatio() {
+	const scale = 1 << 20
+	if ratio := int64(max(len(h.waiting)-h.dialCount, 0)) * scale / int64(h.countConnections()+1); ratio != h.queueRatio.Load() {
+		h.queueRatio.Store(ratio)
+	}
+}
+
+// GetQueueRatio is proportional to the waiting exchanges without a dial per connection, and so to a further one's wait.
+func (h *Host) GetQueueRatio() int64 { return h.queueRatio.Load() }
 
 // GetBacklog returns the number of waiting exchanges beyond those for which the host can be dialing.
 func (h *Host) GetBacklog() int64 { return max(0, h.waitingCount.Load()-maxHTTP1Dials) }

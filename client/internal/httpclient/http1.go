@@ -153,7 +153,7 @@ func (c *http1Connection) takeWaiting() {
 			closeSocket(c.socket) // The next read fails.
 			return
 		}
-		if len(h.waiting) == 0 {
+		if len(h.waiting) == 0 || len(h.idle) < h.countSpareConnections() {
 			h.idle = append(h.idle, c)
 			h.mutex.Unlock()
 			return
@@ -201,7 +201,9 @@ func (c *http1Connection) readResponse(reader *bufio.Reader) (isReusable bool, e
 	if e == nil {
 		return false, errUnsolicitedResponse
 	}
-	c.latency = latencySum{response.ReceivedAt - e.sentAt, 1}
+	if _, isPing := e.Handler.(pingHandler); !isPing {
+		c.latency = latencySum{response.ReceivedAt - e.sentAt, 1}
+	}
 	e.Handler.HandleResponse(response, nil)
 	// Surplus bytes would become the response to the next exchange.
 	return !isLast && !c.isWriting.Load() && reader.Buffered() == 0, nil
@@ -209,8 +211,14 @@ func (c *http1Connection) readResponse(reader *bufio.Reader) (isReusable bool, e
 
 // closeIdleConnections closes those that have been idle longest. The caller holds the mutex.
 func (h *Host) closeIdleConnections(count int) {
-	for _, c := range h.idle[:count] {
-		closeSocket(c.socket)
+	if count == 0 {
+		return
 	}
+	closed := slices.Clone(h.idle[:count])
 	h.idle = slices.Delete(h.idle, 0, count)
+	go func() { // Each Close waits until the reader has run.
+		for _, c := range closed {
+			closeSocket(c.socket)
+		}
+	}()
 }

@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"net"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
@@ -24,6 +25,8 @@ type Activity struct {
 	OldestAge time.Duration
 	// MeanLatency covers the responses since the previous sweep. It is 0 if there were none.
 	MeanLatency time.Duration
+	// IsPingOverdue means that a ping has been unanswered for a SweepInterval. The server may be about to count as silent.
+	IsPingOverdue bool
 }
 
 type latencySum struct {
@@ -41,6 +44,7 @@ type sweep struct {
 	activity        Activity
 	latency         latencySum
 	failures        failures
+	isHTTP1Silent   bool
 }
 
 // Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
@@ -53,10 +57,14 @@ func (h *Host) Sweep(now time.Duration) Activity {
 	}
 	s.answeredAt = h.answeredAt
 	s.activity.IsBusy = h.handoverCount.Load() > 0
+	spare := h.advanceSilence(&s)
 	h.sweepWaiting(&s)
 	connections := h.http2Connections
 	h.sweptConnections = append(h.sweptConnections[:0], h.http1Connections...)
 	h.mutex.Unlock()
+	if spare != nil && !spare.send(&h.ping) {
+		h.ping.fail(net.ErrClosed)
+	}
 	for i, c := range h.sweptConnections {
 		cpucache.PrefetchValue(&h.sweptConnections[min(i+2*prefetchDistance, len(h.sweptConnections)-1)].inspectAt)
 		c.sweepExchange(&s)
@@ -105,7 +113,7 @@ func (h *Host) sweepWaiting(s *sweep) {
 	}
 	kept, inspectedCount := h.waiting[:0], 0
 	for ; inspectedCount < len(h.waiting) && len(kept) < maxInspectedWaiting; inspectedCount++ {
-		if e := h.waiting[inspectedCount]; !s.inspect(e, h.dialSilence >= maxSilence) {
+		if e := h.waiting[inspectedCount]; !s.inspect(e, h.dialSilence >= maxSilence || s.isHTTP1Silent) {
 			kept = append(kept, e)
 		}
 	}
@@ -114,7 +122,7 @@ func (h *Host) sweepWaiting(s *sweep) {
 	clear(h.waiting[:removedCount])
 	h.setWaiting(h.waiting[removedCount:])
 	if s.now < time.Duration(h.pool.evictUntil.Load()) {
-		h.closeIdleConnections((len(h.idle) + 7) / 8)
+		h.closeIdleConnections((len(h.idle) - h.countSpareConnections() + 7) / 8)
 	}
 	if len(h.waiting) > 0 {
 		h.dialForWaiting()
@@ -122,13 +130,13 @@ func (h *Host) sweepWaiting(s *sweep) {
 }
 
 func (c *http1Connection) sweepExchange(s *sweep) {
-	if inspectAt := time.Duration(c.inspectAt.Load()); inspectAt == 0 || s.now < inspectAt {
+	if inspectAt := time.Duration(c.inspectAt.Load()); inspectAt == 0 || s.now < inspectAt && !s.isHTTP1Silent {
 		s.activity.IsBusy = s.activity.IsBusy || inspectAt != 0
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.exchange != nil && s.inspect(c.exchange, false) {
+	if c.exchange != nil && s.inspect(c.exchange, s.isHTTP1Silent) {
 		c.cancelExchange()
 	}
 }
@@ -140,6 +148,7 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 		c.sendPing()
 	}
 	isSilent, previousCount := c.silence.isSilent(), len(s.failures)
+	s.activity.IsPingOverdue = s.activity.IsPingOverdue || c.silence.duration > pingDelay && c.load.Load() > 0
 	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
 	for id, e := range c.streams.All() {
