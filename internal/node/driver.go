@@ -59,9 +59,9 @@ func (d *driver) start(actor message.Actor) {
 	}
 }
 
-// startDeferred runs actor at the end of each iteration in which its Loop was woken.
-func (d *driver) startDeferred(actor message.Actor) {
-	d.actor = actor
+// startDeferred runs writer at the end of each iteration in which its Loop was woken. A completed write does not wait for that.
+func (d *driver) startDeferred(writer *replication.LogWriter) {
+	d.actor = writer
 	var timer *time.Timer
 	isDeferred := false
 	run := func() {
@@ -71,7 +71,9 @@ func (d *driver) startDeferred(actor message.Actor) {
 		}
 	}
 	timer = time.AfterFunc(0, d.loop.Wake)
-	d.loop.AddFlusher(func(time.Time) time.Time {
+	d.loop.AddFlusher(func(now time.Time) time.Time {
+		writer.PollWrite(now)
+		d.reportStall(time.Since(now))
 		if !isDeferred {
 			isDeferred = true
 			d.loop.Defer(run)
@@ -132,10 +134,14 @@ func (d *driver) runActor(start time.Time) time.Time {
 	} else if hadBacklog {
 		d.loop.Wake()
 	}
+	d.reportStall(elapsed)
+	return d.wakeAt
+}
+
+func (d *driver) reportStall(elapsed time.Duration) {
 	if elapsed >= message.MinStallDuration && d.logger != nil {
 		d.logger.Warn("an actor stalled", "duration", elapsed)
 	}
-	return d.wakeAt
 }
 
 // takeMessage divides a follower's entries, because a step can end only between two messages.

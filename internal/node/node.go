@@ -215,7 +215,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	}
 	for _, binding := range append(n.engine.Bindings, core.Binding{Port: message.SnapshotPort, Actor: snapshotSender{actorContext, n}}) {
 		if d := n.router.drivers[binding.Port]; binding.Port == message.LogPort {
-			d.startDeferred(binding.Actor) // One sync then covers the whole iteration.
+			d.startDeferred(binding.Actor.(*replication.LogWriter)) // One sync then covers the whole iteration.
 		} else {
 			d.start(binding.Actor)
 		}

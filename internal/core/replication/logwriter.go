@@ -52,18 +52,33 @@ func (w *LogWriter) Flush(now time.Time) time.Time {
 				w.outbox.Recorder.Record(trace.Event{Kind: trace.LogWriteStarted, Number: w.current.sequence})
 			}
 		}
-		err := w.log.Append(w.current.records) // Without records, it starts the releases.
-		if len(w.current.records) == 0 || errors.Is(err, raftlog.ErrInProgress) {
+		if !w.continueWrite(now) && !now.Before(w.retryAt) {
 			return time.Time{}
 		}
-		if err != nil {
-			w.retryAt = now.Add(logRetryDelay)
-			break
-		}
-		w.outbox.Recorder.Record(trace.Event{Kind: trace.LogSynced, Number: w.current.sequence})
-		w.outbox.Post(message.ReplicationPort, logSynced{w.current.sequence})
-		clear(w.current.records)
-		w.current.records = w.current.records[:0]
 	}
 	return w.retryAt
+}
+
+// PollWrite acknowledges the write in progress if it has ended, and leaves the next one to Flush.
+func (w *LogWriter) PollWrite(now time.Time) {
+	if len(w.current.records) > 0 && !now.Before(w.retryAt) {
+		w.continueWrite(now)
+	}
+}
+
+// continueWrite reports whether it has acknowledged w.current.
+func (w *LogWriter) continueWrite(now time.Time) bool {
+	err := w.log.Append(w.current.records) // Without records, it starts the releases.
+	if len(w.current.records) == 0 || errors.Is(err, raftlog.ErrInProgress) {
+		return false
+	}
+	if err != nil {
+		w.retryAt = now.Add(logRetryDelay)
+		return false
+	}
+	w.outbox.Recorder.Record(trace.Event{Kind: trace.LogSynced, Number: w.current.sequence})
+	w.outbox.Post(message.ReplicationPort, logSynced{w.current.sequence})
+	clear(w.current.records)
+	w.current.records = w.current.records[:0]
+	return true
 }

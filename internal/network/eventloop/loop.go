@@ -5,7 +5,8 @@
 // concurrently, but those of two Loops can, so Loops communicate only through Post and Wake.
 //
 // One iteration of a thread waits for events, runs its Loops until none has work, starts a round unless one is in
-// progress (see message.Batcher), and then makes one write for each socket that has output.
+// progress (see message.Batcher), and then makes one write for each socket that has output. The primary Loop also runs,
+// reads and writes between the steps of a long iteration.
 package eventloop
 
 import (
@@ -106,6 +107,7 @@ func (l *Loop) PostponeInput() {
 func (l *Loop) HasUnreadSockets() bool { return l.sockets.wasTruncated || len(l.sockets.ready) > 0 }
 
 // Defer runs function at the end of this iteration, after all Loops of the thread have produced their output.
+// For the primary Loop and those attached to it, a long iteration has several such ends.
 func (l *Loop) Defer(function func()) { l.deferred = append(l.deferred, function) }
 
 // Post runs function in the Loop, in the order of the calls. Any goroutine may call it. After Scheduler.Stop it has no effect.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	dedicatedPollInterval = time.Millisecond
 	// BackgroundSlice is the time after which a step of a background Loop should end.
 	BackgroundSlice = 200 * time.Microsecond
+	// maxPrimaryDelay is the time after which the primary Loop's input and output wait only for the current step
+	// (journal/decisions/performance/raft-between-steps.md).
+	maxPrimaryDelay = 500 * time.Microsecond
 )
 
 // thread runs Loops in one goroutine. Except for the shared one, it ends when it has none.
@@ -34,6 +38,8 @@ type thread struct {
 	now, roundCheckedAt, pollAt time.Time
 	// iterationStart is the end of the last wait.
 	iterationStart, yieldAt time.Time
+	// primaryServedAt is the end of the last wait or of the last writes.
+	primaryServedAt time.Time
 	// backgroundIndex is the index in loops of the last background Loop that has run.
 	backgroundIndex int
 	// pollLimit is set by the first round after a poll. A backlog starts each round before the previous one has ended, and
@@ -70,18 +76,46 @@ func (t *thread) run() {
 		t.roundCheckedAt = t.now
 		t.pollSockets(!t.now.Before(t.getPollTime()))
 		t.startRound()
-		sendStart := t.now
-		for _, l := range t.loops {
-			if len(l.deferred) > 0 {
-				t.runStep(l, (*Loop).runDeferred)
-			}
-		}
-		t.clocks.sending.Add(int64(t.now.Sub(sendStart)))
+		t.sendOutput(t.loops)
 		t.runBackgroundLoops()
 		if t.isShared() {
 			t.scheduler.balanceLoad(t.now)
 		}
 	}
+}
+
+func (t *thread) sendOutput(loops []*Loop) {
+	start := t.now
+	for _, l := range loops {
+		if len(l.deferred) > 0 {
+			t.runStep(l, (*Loop).runDeferred)
+		}
+	}
+	t.clocks.sending.Add(int64(t.now.Sub(start)))
+	t.primaryServedAt = t.now
+}
+
+// servePrimaryLoop follows a step. In a long iteration it makes a short one for the primary Loop and those attached to it.
+// An append would otherwise wait for the rest of an iteration three times: to be read, written to the log, and acknowledged.
+func (t *thread) servePrimaryLoop() {
+	if t.now.Sub(t.primaryServedAt) < maxPrimaryDelay || !t.isShared() {
+		return
+	}
+	count := 1
+	for count < len(t.loops) && t.loops[count].class == placement.Attached {
+		count++
+	}
+	loops := t.loops[:count]
+	t.waiter.wait(t.now, 0)
+	t.runStep(loops[0], (*Loop).handleEvents)
+	for range 2 { // The first pass delivers a completed log write, and the second takes the next one.
+		for _, l := range slices.Backward(loops) {
+			if l.isDue(t.now) {
+				t.runStep(l, (*Loop).runPending)
+			}
+		}
+	}
+	t.sendOutput(loops)
 }
 
 // getPollTime returns when gated sockets may be read again.
@@ -152,7 +186,7 @@ func (t *thread) waitForEvents() {
 	t.isWaiting.Store(false)
 	t.now = time.Now()
 	t.clocks.addIteration(waitStart.Sub(t.iterationStart), t.now.Sub(waitStart), awaitsAnswers)
-	t.iterationStart = t.now
+	t.iterationStart, t.primaryServedAt = t.now, t.now
 	if t.isShared() {
 		if t.scheduler.CountThreads() == 1 {
 			t.scheduler.watchdog.postpone(t.now)
@@ -177,10 +211,11 @@ func (t *thread) runDueLoops() {
 		for _, l := range t.loops {
 			if !l.isBackground.Load() && l.isDue(start) {
 				t.runStep(l, (*Loop).runPending)
+				t.servePrimaryLoop()
 				isIdle = false
 			}
 		}
-		if isIdle || t.now.Sub(start) >= message.RoundInterval { // Heartbeats and answers wait for the end of the iteration.
+		if isIdle || t.now.Sub(start) >= message.RoundInterval { // Rounds and answers to clients wait for the end of the iteration.
 			return
 		}
 	}
@@ -194,6 +229,7 @@ func (t *thread) runBackgroundLoops() {
 		t.backgroundIndex = (t.backgroundIndex + 1) % len(t.loops)
 		if l := t.loops[t.backgroundIndex]; l.isBackground.Load() && l.isDue(t.now) {
 			t.runStep(l, (*Loop).runPending)
+			t.servePrimaryLoop()
 			skippedCount = -1
 		}
 	}
@@ -211,6 +247,7 @@ func (t *thread) pollSockets(isRoundOver bool) {
 		if !t.isShared() && l.isPending.Load() {
 			t.pollAt = l.now.Add(dedicatedPollInterval)
 		}
+		t.servePrimaryLoop()
 	}
 	t.runDueLoops()
 }
