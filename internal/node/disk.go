@@ -70,7 +70,7 @@ func (n *node) openDirectory(groupCount int) (err error) {
 	n.directory, err = store.OpenDirectory(store.Options{
 		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: groupCount,
 		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
-		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
+		MemoryPercent: getMemoryPercent(memlimit.FromCgroup), VersionGate: &n.topology.gate,
 		// The other half is for the log, and for the files that are being read or written.
 		MaxOpenFileCount: api.ComputeStorageReserve(rawsocket.GetDescriptorLimit()) / 2,
 	})

@@ -23,3 +23,19 @@ func TestResetKeepsOnlyKeptSizeResidentForAnyMixOfTables(t *testing.T) {
 		}
 	}
 }
+
+func TestBucketsOfUsualTablesAreInLookupMemory(t *testing.T) {
+	arena := NewArena(44 << 20)
+	defer arena.Free()
+	index, key := arena.NewTable(state.IndexKind), []byte("hashhashmiddle0000")
+	index.Put(key, nil)
+	index.ContainsHash(0)
+	for _, kind := range []state.Kind{state.RecordKind, state.MutableKind, state.MutableKind} {
+		table := arena.NewTable(kind)
+		table.Put(key, nil)
+		table.Get(key)
+	}
+	if usedSize, size := 8*int(arena.usedHeadCount.Load()), len(arena.GetLookupMemory()); size != 2*offheap.HugePageSize || usedSize > size*105/100 {
+		t.Errorf("the buckets take %d bytes, and the lookup memory has %d", usedSize, size)
+	}
+}

@@ -5,12 +5,19 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/model/state"
-	"heathmoor.example/checkoutdb/internal/storage/offheap"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
 // capacityPerBucket is less than the bytes that a checkout writes, so a chain has about one row.
 const capacityPerBucket = 256
+
+// countBuckets gives a mutable table fewer, because a lookup usually ends at one of its latest rows, or at the tags.
+func countBuckets(capacity int, kind state.Kind) int {
+	if kind == state.MutableKind {
+		capacity /= 2
+	}
+	return max(capacity/capacityPerBucket, 4096)
+}
 
 // runLength hashes that differ only in their lowest byte have adjacent buckets.
 const runLength = 256
@@ -60,7 +67,7 @@ func (v *View) getHash(number int) uint64 {
 func (v *View) linkRows() {
 	c, capacity := &v.table.chains, v.table.getCapacity()
 	if c.heads == nil {
-		c.heads = offheap.AllocateTable[chainHead](max(capacity/capacityPerBucket, 4096))
+		c.heads = v.table.arena.takeHeads(countBuckets(capacity, v.table.kind))
 	}
 	end := min(v.CountRows(), len(c.previous)+maxCatchUpCount)
 	if end > cap(c.previous) {

@@ -149,7 +149,6 @@ func (t *Table) reset() {
 // free follows reset.
 func (t *Table) free() {
 	offheap.FreeSlice(t.offsets)
-	offheap.FreeSlice(t.chains.heads)
 	offheap.FreeSlice(t.chains.previous)
 }
 

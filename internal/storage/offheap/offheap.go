@@ -33,14 +33,6 @@ func AllocateSlice[T any](length int) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), length)
 }
 
-// AllocateTable is AllocateSlice for memory that is read before it is written. Such a page would fault twice, and the
-// second fault interrupts every core that runs the process.
-func AllocateTable[T any](length int) []T {
-	table := AllocateSlice[T](length)
-	clear(table)
-	return table
-}
-
 // FreeSlice releases nil, or a result of AllocateSlice with its original capacity.
 func FreeSlice[T any](slice []T) {
 	size := cap(slice) * int(unsafe.Sizeof(*new(T)))

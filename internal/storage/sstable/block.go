@@ -23,19 +23,22 @@ type blockBuilder struct {
 }
 
 func (b *blockBuilder) addRow(sharedSize int, key, value []byte) {
-	data := b.data
 	if b.rowCount%restartInterval == 0 {
-		b.restarts = binary.LittleEndian.AppendUint32(b.restarts, uint32(len(data)))
+		b.restarts = binary.LittleEndian.AppendUint32(b.restarts, uint32(len(b.data)))
 		sharedSize = 0
 	}
 	b.rowCount++
+	b.data = appendRow(b.data, sharedSize, key, value)
+}
+
+func appendRow(data []byte, sharedSize int, key, value []byte) []byte {
 	rest := key[sharedSize:]
 	if sharedSize|len(rest)|len(value) < 0x80 {
 		data = append(data, byte(sharedSize), byte(len(rest)), byte(len(value)))
 	} else {
 		data = codec.AppendUint(codec.AppendUint(codec.AppendUint(data, uint64(sharedSize)), uint64(len(rest))), uint64(len(value)))
 	}
-	b.data = append(append(data, rest...), value...)
+	return append(append(data, rest...), value...)
 }
 
 // finishBlock returns the block, which is valid until the next row is added.

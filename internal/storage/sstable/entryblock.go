@@ -75,13 +75,52 @@ func (f *File) decodeEntries(entries []Entry, block []byte) []Entry {
 	if f.IsFormat2 {
 		return f.index.dictionary.decodeFormat2Entries(entries, block)
 	}
-	hash, minSuffix := binary.LittleEndian.Uint64(block), binary.LittleEndian.Uint64(block[8:])
-	count, suffixWidth, incrementWidth := int(binary.LittleEndian.Uint16(block[16:])), uint(block[18]), uint(block[19])
-	suffixes := block[entryHeaderSize:]
-	increments := suffixes[getColumnSize(count, suffixWidth):]
+	decoder := newEntryDecoder(block)
+	return decoder.decodeEntries(entries, maxBlockEntryCount)
+}
+
+// entryDecoder reads the entries of a block in order.
+type entryDecoder struct {
+	suffixes, increments        []byte
+	suffixWidth, incrementWidth uint
+	minSuffix                   uint64
+	// The offsets, in bits, are those of the next entry, and hash is that of the previous one.
+	suffixOffset, incrementOffset uint
+	hash                          uint64
+	remainingCount                int
+}
+
+func newEntryDecoder(block []byte) entryDecoder {
+	count, suffixWidth, suffixes := int(binary.LittleEndian.Uint16(block[16:])), uint(block[18]), block[entryHeaderSize:]
+	return entryDecoder{
+		suffixes: suffixes, increments: suffixes[getColumnSize(count, suffixWidth):], suffixWidth: suffixWidth, incrementWidth: uint(block[19]),
+		minSuffix: binary.LittleEndian.Uint64(block[8:]), hash: binary.LittleEndian.Uint64(block), remainingCount: count,
+	}
+}
+
+// skipHashesBelow skips the entries whose Hash is less than minHash.
+func (d *entryDecoder) skipHashesBelow(minHash uint64) {
+	suffixes, increments, suffixWidth, incrementWidth := d.suffixes, d.increments, d.suffixWidth, d.incrementWidth
+	hash, suffixOffset, incrementOffset, count := d.hash, d.suffixOffset, d.incrementOffset, d.remainingCount
+	// A block of one entry, or of equal entries, has suffixes without any bit.
+	flagMask, incrementMask := min(uint64(suffixWidth), 1), uint64(1)<<incrementWidth-1
+	for ; count > 0; count-- {
+		newHashMask := -(uint64(suffixes[suffixOffset/8]>>(suffixOffset&7)) & flagMask)
+		nextHash := hash + readField(increments, incrementOffset, incrementMask&newHashMask)
+		if nextHash >= minHash {
+			break
+		}
+		hash, suffixOffset, incrementOffset = nextHash, suffixOffset+suffixWidth, incrementOffset+incrementWidth&uint(newHashMask)
+	}
+	d.hash, d.suffixOffset, d.incrementOffset, d.remainingCount = hash, suffixOffset, incrementOffset, count
+}
+
+// decodeEntries replaces the contents of entries by up to maxCount further entries.
+func (d *entryDecoder) decodeEntries(entries []Entry, maxCount int) []Entry {
+	suffixes, increments, suffixWidth, incrementWidth := d.suffixes, d.increments, d.suffixWidth, d.incrementWidth
+	hash, minSuffix, suffixOffset, incrementOffset, count := d.hash, d.minSuffix, d.suffixOffset, d.incrementOffset, min(maxCount, d.remainingCount)
 	suffixMask, incrementMask := uint64(1)<<suffixWidth-1, uint64(1)<<incrementWidth-1
 	entries = slices.Grow(entries[:0], count)[:count]
-	var suffixOffset, incrementOffset uint
 	for i := range entries {
 		field := readField(suffixes, suffixOffset, suffixMask)
 		newHashMask := -(field & 1)
@@ -89,5 +128,6 @@ func (f *File) decodeEntries(entries []Entry, block []byte) []Entry {
 		entries[i] = Entry{hash, minSuffix + field>>1}
 		suffixOffset, incrementOffset = suffixOffset+suffixWidth, incrementOffset+incrementWidth&uint(newHashMask)
 	}
+	d.hash, d.suffixOffset, d.incrementOffset, d.remainingCount = hash, suffixOffset, incrementOffset, d.remainingCount-count
 	return entries
 }

@@ -59,5 +59,14 @@ func TestFormatsAreFrozen(t *testing.T) {
 	for table := state.Outcomes; table < state.TableCount; table++ {
 		values.Add("sstable."+table.GetSpec().Name, writeGoldenFile(t, table))
 	}
+	var chunks chunkBuilder
+	for i, size := range []int{3, 16, 16, 128} {
+		var value []byte
+		for len(value) < size {
+			value = binary.BigEndian.AppendUint64(value, xxh3.HashSeed(value, uint64(i)))
+		}
+		chunks.addRow(min(i, 1), []byte{7, byte(5 * i)}, value[:size])
+	}
+	values.Add("sstable.block of chunks", chunks.finishBlock([]byte{7, 15}))
 	golden.Require(t, "sstable", values)
 }

@@ -12,6 +12,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 const (
@@ -46,7 +47,9 @@ type Writer struct {
 	descriptor Descriptor
 	err        error
 
-	block      blockBuilder
+	block blockBuilder
+	// chunks, unless it is nil, replaces block.
+	chunks     *chunkBuilder
 	compressed []byte
 	lastKey    []byte
 	// filter is nil for a table without filters.
@@ -71,6 +74,21 @@ func NewWriter(output *Output, table state.Table, dictionary Dictionary) *Writer
 	return w
 }
 
+// UseVersion lets the file have the formats of the active cluster version. It precedes the first row.
+func (w *Writer) UseVersion(active version.Version) {
+	if w.kind == state.RecordKind && active >= version.Second {
+		w.chunks = new(chunkBuilder)
+	}
+}
+
+// getBlockSize returns the uncompressed size of the current block's rows.
+func (w *Writer) getBlockSize() int {
+	if w.chunks != nil {
+		return w.chunks.getSize()
+	}
+	return len(w.block.data)
+}
+
 // AddRow adds a row of any table.
 func (w *Writer) AddRow(key, value []byte) error {
 	if w.kind == state.IndexKind {
@@ -86,13 +104,17 @@ func (w *Writer) AddRow(key, value []byte) error {
 		w.finishBlock()
 		w.startRange(key)
 	}
-	w.block.addRow(sharedSize, key, value)
+	if w.chunks != nil {
+		w.chunks.addRow(sharedSize, key, value)
+	} else {
+		w.block.addRow(sharedSize, key, value)
+	}
 	w.lastKey = append(w.lastKey[:0], key...)
 	w.descriptor.RowCount++
 	if w.filter != nil {
 		w.filter.hashes = append(w.filter.hashes, HashKey(key))
 	}
-	if size := len(w.block.data); size >= recordBlockSize || size >= mutableBlockSize && w.kind == state.MutableKind {
+	if size := w.getBlockSize(); size >= recordBlockSize || size >= mutableBlockSize && w.kind == state.MutableKind {
 		w.finishBlock()
 	}
 	return w.err
@@ -167,6 +189,9 @@ func (w *Writer) encodeBlock() []byte {
 	if w.kind == state.IndexKind {
 		return w.takeEntryBlock()
 	}
+	if w.chunks != nil {
+		return w.chunks.finishBlock(w.lastKey)
+	}
 	block := w.block.finishBlock()
 	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], block)
 	if w.kind == state.MutableKind && 100*len(w.compressed) > maxCompressedPercent*len(block) {
@@ -176,7 +201,7 @@ func (w *Writer) encodeBlock() []byte {
 }
 
 func (w *Writer) finishBlock() {
-	if len(w.block.data)+len(w.entries) == 0 {
+	if w.getBlockSize()+len(w.entries) == 0 {
 		return
 	}
 	block := w.encodeBlock()

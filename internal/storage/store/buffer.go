@@ -66,6 +66,7 @@ func (s *Store) releaseBuffer(buffer *writeBuffer) {
 func (s *Store) PrefaultBuffers(mayContinue offheap.Gate) {
 	for _, buffer := range s.permanentBuffers {
 		offheap.Prefault(mayContinue, buffer.arena.GetMemory()[:s.getKeptSize()])
+		offheap.Prefault(mayContinue, buffer.arena.GetLookupMemory())
 	}
 	if mayContinue() && s.sorterMutex.TryLock() {
 		defer s.sorterMutex.Unlock()

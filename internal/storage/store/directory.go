@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	clusterversion "heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
@@ -62,7 +63,9 @@ type Options struct {
 	MemoryPercent int
 	// MaxOpenFileCount bounds the sstables that stay open between reads. 0 means no bound.
 	MaxOpenFileCount int
-	Logger           *slog.Logger
+	// VersionGate selects the formats of new files. Without it, they are those of the initial cluster version.
+	VersionGate *clusterversion.Gate
+	Logger      *slog.Logger
 	// OnError receives the error that currently blocks a store, or nil once none does. It must not block.
 	OnError func(error)
 	// RestartProcess is for ReplaceIfBlocked. It must not return.

@@ -90,6 +90,9 @@ func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dic
 			return err
 		}
 		writer := sstable.NewWriter(output, table, dictionary)
+		if gate := t.directory.options.VersionGate; gate != nil {
+			writer.UseVersion(gate.GetActive())
+		}
 		err = addRows(writer)
 		if err == nil {
 			info.descriptor, err = writer.Finish()

@@ -39,7 +39,7 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 		startCheckpoint(source, state.Checkpoint{Index: index})
 		waitForSave(source)
 	}
-	saveOrders(110_000)
+	saveOrders(120_000)
 	link := &loadedLink{intervalSize: intervalSize, onInterval: func() { saveOrders(32) }}
 	requireNoError(t, source.WriteSnapshot(t.Context(), link))
 	snapshot, err := destination.ReadSnapshot(&link.stream)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
+	clusterversion "heathmoor.example/checkoutdb/internal/model/version"
 )
 
 var testIdentity = Identity{ClusterID: "cluster", NodeName: "node"}
@@ -27,6 +28,10 @@ func requireNoError(t testing.TB, err error) {
 func openTestDirectory(t testing.TB, fileSystem vfs.FS, options Options) *Directory {
 	t.Helper()
 	options.Directory, options.Identity = "/data", testIdentity
+	if options.VersionGate == nil {
+		options.VersionGate = new(clusterversion.Gate)
+		options.VersionGate.Activate(clusterversion.Supported.Max)
+	}
 	requireNoError(t, fileSystem.MkdirAll(options.Directory, 0o700))
 	directory, err := openLockedDirectory(options, fileSystem, io.NopCloser(nil))
 	requireNoError(t, err)
@@ -225,8 +230,12 @@ func TestStoreMatchesMemoryStore(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := &keyGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), rowCount: rowCount}
 			fileSystem, model := vfs.NewMem(), state.NewMemoryStore()
-			store := openTestStore(t, fileSystem, Options{})
+			options := Options{VersionGate: new(clusterversion.Gate)}
+			store := openTestStore(t, fileSystem, options)
 			for step := range uint64(5000) {
+				if step == 2500 {
+					options.VersionGate.Activate(clusterversion.Second)
+				}
 				switch action := g.IntN(1000); {
 				case action < 300:
 					g.putRows(1<<g.IntN(7), store, model)
@@ -238,13 +247,13 @@ func TestStoreMatchesMemoryStore(t *testing.T) {
 				case action < 331:
 					waitForSave(store)
 					requireNoError(t, store.directory.Close())
-					store = openTestStore(t, fileSystem, Options{})
+					store = openTestStore(t, fileSystem, options)
 					model.Crash()
 					requireEqualStores(t, store, model)
 				case action < 332:
 					waitForSave(store)
 					fileSystem = vfs.NewMem()
-					destination := openTestStore(t, fileSystem, Options{})
+					destination := openTestStore(t, fileSystem, options)
 					g.putRows(100, destination)
 					startCheckpoint(destination, state.Checkpoint{Index: 1})
 					g.putRows(100, destination)
