@@ -82,6 +82,16 @@ func PeekHold(request []byte) (hold HoldReference, hasHold bool) {
 	return readHoldReference(&reader), true
 }
 
+// PeekHoldCustomer returns the customer of an encoded request that creates or names a hold, and otherwise nil.
+func PeekHoldCustomer(request []byte) []byte {
+	reader := codec.NewReader(request)
+	operation, customer, _ := Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
+	if operation == Hold || operation == ReleaseHold || operation == Checkout && skipHoldTag(&reader) {
+		return customer
+	}
+	return nil
+}
+
 // GetHoldExpiry takes the record of a Hold.
 func (r *Record) GetHoldExpiry() int64 {
 	reader := codec.NewReader(r.Request)

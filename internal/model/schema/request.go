@@ -95,6 +95,9 @@ type Request struct {
 	Names [][]byte
 	// Argument is an encoded Maintenance.
 	Argument []byte
+
+	// spareHold is a Cart.Hold from before Reset, for the next Decode that needs one.
+	spareHold *HoldReference
 }
 
 // Line is one line of a cart.
@@ -188,6 +191,12 @@ func readLine(reader *codec.Reader) Line {
 	return Line{SKU: reader.ReadBytes(), Quantity: reader.ReadInt(), UnitPrice: reader.ReadInt()}
 }
 
+// Encode is Append(nil), with one allocation for a typical request.
+func (r *Request) Encode() []byte {
+	const typicalSize = 512
+	return bytes.Clone(r.Append(make([]byte, 0, typicalSize)))
+}
+
 // Append appends the encoding of r.
 func (r *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(r.Operation)), r.Owner), r.Key)
@@ -248,31 +257,33 @@ func (r *Request) WritesOff(sku []byte) bool {
 // MaxPageSize is the largest Request.Limit.
 const MaxPageSize = 10_000
 
-// Reset empties r, and keeps the capacity of its slices.
+// Reset empties r, and keeps the memory of its slices and of Cart.Hold.
 func (r *Request) Reset() {
 	lines, metadata, rows := r.Cart.Lines[:0], r.Cart.Metadata[:0], r.Rows[:0]
+	hold := cmp.Or(r.Cart.Hold, r.spareHold)
 	*r = Request{} // The compiler would build any other literal on the stack, and copy it.
-	r.Cart.Lines, r.Cart.Metadata, r.Rows = lines, metadata, rows
+	r.Cart.Lines, r.Cart.Metadata, r.Rows, r.spareHold = lines, metadata, rows, hold
 }
 
-// Decode replaces r, reusing the capacity of its slices.
+// Decode replaces r, reusing the memory that Reset keeps.
 func (r *Request) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	r.Reset()
 	r.Operation, r.Owner, r.Key = Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
 	switch r.Operation {
 	case Checkout:
-		if r.Cart.read(&reader); r.Cart.Hold != nil {
+		r.readLines(&reader)
+		if r.Cart.readAfterLines(&reader); r.Cart.Hold != nil {
 			id, _ := ParseHoldID(r.Cart.Hold.Text)
 			r.Order = OrderID(id)
 		}
 	case Hold:
-		r.Cart.readLines(&reader)
+		r.readLines(&reader)
 		if r.Amount = reader.ReadInt(); r.Cart.Hold != nil || r.Amount < 1 || r.Amount > MaxHoldSeconds {
 			reader.Fail()
 		}
 	case ReleaseHold:
-		r.Cart.readLines(&reader)
+		r.readLines(&reader)
 		r.Order = readOrderID(&reader)
 		for reader.HasMore() && len(r.Names) < len(r.Cart.Lines) {
 			r.Names = append(r.Names, reader.ReadBytes())
@@ -350,17 +361,20 @@ func (c *Cart) append(buffer []byte) []byte {
 	return buffer
 }
 
-func (c *Cart) readLines(reader *codec.Reader) {
+func (r *Request) readLines(reader *codec.Reader) {
+	c := &r.Cart
 	if skipHoldTag(reader) {
-		c.Hold = new(readHoldReference(reader))
+		if c.Hold, r.spareHold = r.spareHold, nil; c.Hold == nil {
+			c.Hold = new(HoldReference)
+		}
+		*c.Hold = readHoldReference(reader)
 	}
 	for range reader.ReadCount() {
 		c.Lines = append(c.Lines, readLine(reader))
 	}
 }
 
-func (c *Cart) read(reader *codec.Reader) {
-	c.readLines(reader)
+func (c *Cart) readAfterLines(reader *codec.Reader) {
 	c.Tax, c.Shipping, c.Discount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
 	for range reader.ReadCount() {
 		c.Metadata = append(c.Metadata, MetadataEntry{Name: reader.ReadBytes(), Value: reader.ReadBytes()})

@@ -308,7 +308,7 @@ func (l *leader) startExpiry(now time.Time, release []byte, ended map[schema.Ord
 	}
 	ownerHash := l.table.HashName(request.Owner)
 	keyHash := l.table.HashKey(ownerHash, request.Key)
-	if l.orderLocks.holders[request.Order] != nil || l.findTransaction(keyHash, w.Request) != nil {
+	if l.orderLocks.isLocked(request.Order) || l.findTransaction(keyHash, w.Request) != nil {
 		l.startKeyed(now, &w, spec, request, nil) // It queues, or extends the deadline of the running release.
 		return
 	}
@@ -331,6 +331,6 @@ func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte
 	l.refuseTransaction(t, schema.Expired)
 	hold, _ := schema.DecodeHoldView(subject) // The read has just encoded it.
 	release := hold.NewRelease()
-	l.startExpiry(now, release.Append(nil), nil)
+	l.startExpiry(now, release.Encode(), nil)
 	return true
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -12,6 +14,7 @@ const (
 	expiryPageSize     = 1024
 	maxExpiryPageBytes = 1 << 20
 	maxExpiryScanCount = 20_000
+	typicalReleaseSize = 128
 )
 
 // expiryPage is one read of a scan.
@@ -47,27 +50,30 @@ func readExpiryPage(view orders.View, start holds.Position, endTime int64) expir
 // readReleases takes the holds that the scan has found active.
 func (p *expiryPage) readReleases(view orders.View, positions []holds.Position) {
 	var request schema.Request
-	var buffer []byte
-	skipper, mayBeStale, size := state.SkipDamage(view.Reader), p.isDamaged, 0
-	for _, position := range positions {
+	var position holds.Position
+	// The releases share the memory of buffer while it has room.
+	buffer, size, mayBeStale := make([]byte, 0, typicalReleaseSize*len(positions)), 0, p.isDamaged
+	readRelease := func() {
+		if mayBeStale && holds.GetState(view.Reader, position).Status != schema.HoldActive { // This read fails if a damaged block can have its end.
+			return
+		}
+		record, _ := schema.DecodeRecord(view.GetHoldRecord(position.ID)) // Both were decoded before they were stored.
+		_ = request.Decode(record.Request)
+		hold := schema.NewHoldView(&record, &request)
+		release := hold.NewRelease()
+		buffer = release.Append(buffer[len(buffer):])
+		_, customer, _ := schema.PeekKey(buffer) // The next read invalidates hold.Customer.
+		holds.ProbeCustomer(view.Reader, customer)
+		p.releases, size = append(p.releases, slices.Clip(buffer)), size+len(buffer)
+		p.firstActiveTime = min(p.firstActiveTime, position.ExpiresAt)
+	}
+	p.releases = make([][]byte, 0, len(positions))
+	skipper := state.SkipDamage(view.Reader)
+	for _, position = range positions {
 		if size >= maxExpiryPageBytes {
 			p.next = position
 			return
 		}
-		isComplete := skipper.ReadIfIntact(func() {
-			if mayBeStale && holds.GetState(view.Reader, position).Status != schema.HoldActive { // This read fails if a damaged block can have its end.
-				return
-			}
-			record, _ := schema.DecodeRecord(view.GetHoldRecord(position.ID)) // Both were decoded before they were stored.
-			_ = request.Decode(record.Request)
-			hold := schema.NewHoldView(&record, &request)
-			release := hold.NewRelease()
-			buffer = release.Append(buffer[:0])
-			_, customer, _ := schema.PeekKey(buffer) // The next read invalidates hold.Customer.
-			holds.ProbeCustomer(view.Reader, customer)
-			p.releases, size = append(p.releases, append([]byte(nil), buffer...)), size+len(buffer)
-			p.firstActiveTime = min(p.firstActiveTime, position.ExpiresAt)
-		})
-		p.isDamaged = p.isDamaged || !isComplete
+		p.isDamaged = !skipper.ReadIfIntact(readRelease) || p.isDamaged
 	}
 }

@@ -58,6 +58,6 @@ func (l *leader) replanRelease(t *transaction) {
 	var request schema.Request
 	_ = request.Decode(t.Plan.Request) // This leader has encoded it.
 	request.Names = t.fullSKUs
-	t.Plan.Request = request.Append(nil)
+	t.Plan.Request = request.Encode()
 	t.Plan.Build(l.layout, &request, activeHoldState)
 }

@@ -23,7 +23,8 @@ func (c *Coordinator) PrefetchCommands(commands [][]byte) {
 			reader.ReadUint()
 		}
 		record, _ := schema.DecodeRecord(reader.PeekRest()) // Apply reports errors.
-		_, customer, _ := schema.PeekKey(record.Request)
-		c.table.Holds.PrefetchCustomer(c.table.HashName(customer))
+		if customer := schema.PeekHoldCustomer(record.Request); customer != nil {
+			c.table.Holds.PrefetchCustomer(c.table.HashName(customer))
+		}
 	}
 }

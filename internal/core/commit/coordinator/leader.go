@@ -42,6 +42,7 @@ type leader struct {
 	deferredKeyReads []*deferredKeyReads
 	unconfirmedReads *commit.ReadQueue
 	idleRead         *storeRead
+	idleSubjectRead  *subjectRead
 	orderLocks       orderLocks
 	feedWatches      []feedWatch
 	expirer          expirer
@@ -70,6 +71,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, timestamps: grouptime.NewSource(now, c.clock, &c.loggedTime),
 		reconciliation: reconcile.NewReconciliation(c.layout, c.group, &c.state.Confirmation),
 	}
+	l.orderLocks.waitingCounts = map[schema.OrderID]int{}
 	l.expirer.next.ExpiresAt, l.expirer.earliestNew = c.holdsActiveFrom, noExpiry
 	first := schema.AttemptID{Term: l.term, Sequence: schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence)}
 	l.attempts = twophase.NewManager(first, c.table.Hasher, l)

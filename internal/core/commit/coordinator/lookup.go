@@ -99,7 +99,7 @@ func (l *leader) lookUpSubject(w scheduler.Waiter, spec *operation.Spec, request
 			l.responder.Respond(w.Caller, subject)
 		default:
 			spec.Resolve(&request, subject.Body)
-			w.Request = request.Append(nil)
+			w.Request = request.Encode()
 			w.Caller.SetHiddenWork(measureSubjectWork(&request, w.Request, subject.Body))
 			l.startKeyed(l.now, &w, spec, &request, subject.Body)
 		}

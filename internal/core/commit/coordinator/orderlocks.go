@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/base/hashmap"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -15,7 +19,7 @@ const maxOrderWaiterCount = 256
 // orderLocks implements operation.Spec.LocksOrder. A transaction has its lock from before the read of its subject until it
 // ends. It waits for the lock without an attempt, so it delays nothing but its own key.
 type orderLocks struct {
-	holders map[schema.OrderID]*transaction
+	holders hashmap.Map[transaction]
 	// waiting is in the order of arrival.
 	waiting       []*transaction
 	waitingCounts map[schema.OrderID]int
@@ -23,20 +27,27 @@ type orderLocks struct {
 	needsScan bool
 }
 
+// hashOrder is seeded, because a client can name any order.
+func hashOrder(order schema.OrderID) uint64 {
+	return maphash.Comparable(orderSeed, [...]uint64{order.Attempt.Sequence, order.Attempt.Term<<16 | uint64(order.Slot)})
+}
+
+var orderSeed = maphash.MakeSeed()
+
+func (o *orderLocks) isLocked(order schema.OrderID) bool {
+	return o.holders.Find(hashOrder(order), func(t *transaction) bool { return t.Plan.Order == order }) != nil
+}
+
 func (o *orderLocks) acquire(t *transaction) (isAcquired bool) {
-	if o.holders[t.Plan.Order] != nil {
+	if o.isLocked(t.Plan.Order) {
 		return false
 	}
-	if o.holders == nil {
-		o.holders, o.waitingCounts = map[schema.OrderID]*transaction{}, map[schema.OrderID]int{}
-	}
-	o.holders[t.Plan.Order] = t
+	o.holders.Add(hashOrder(t.Plan.Order), t)
 	return true
 }
 
 func (o *orderLocks) release(t *transaction) {
-	if len(o.holders) > 0 && o.holders[t.Plan.Order] == t {
-		delete(o.holders, t.Plan.Order)
+	if t.Plan.Order != (schema.OrderID{}) && o.holders.Remove(hashOrder(t.Plan.Order), t) {
 		o.needsScan = true
 	}
 }
@@ -53,7 +64,7 @@ func (l *leader) startWithOrderLock(t *transaction, order schema.OrderID) {
 		t.ReleaseAdmission()
 		locks.waiting = append(locks.waiting, t)
 		locks.waitingCounts[order]++
-		locks.needsScan = locks.needsScan || locks.holders[order] == nil
+		locks.needsScan = locks.needsScan || !locks.isLocked(order)
 	}
 }
 
@@ -83,18 +94,46 @@ func (l *leader) grantOrderLocks(now time.Time) {
 	}
 }
 
+// subjectRead follows the acquisition of a lock. It is reused with its bound methods, because most reads end before they return.
+type subjectRead struct {
+	leader      *leader
+	transaction *transaction
+	// run may use only the following fields.
+	spec           *operation.Spec
+	request        schema.Request
+	subject        []byte
+	view           orders.View
+	runFunction    func(state.Reader)
+	finishFunction func(isComplete bool)
+}
+
 func (l *leader) rereadSubject(t *transaction) {
-	spec, request := t.Plan.Spec, new(schema.Request)
-	_ = request.Decode(t.Plan.Request) // It was decoded on arrival.
-	var subject []byte
-	l.StartRead(func(reader state.Reader) { subject = spec.FindSubject(l.table.NewView(reader), request) }, func(isComplete bool) {
-		if !isComplete {
-			l.refuseTransaction(t, schema.Unavailable)
-			return
-		}
-		l.planTransaction(l.now, t, request, subject)
+	r := l.idleSubjectRead
+	if l.idleSubjectRead = nil; r == nil {
+		r = &subjectRead{leader: l}
+		r.runFunction, r.finishFunction = r.run, r.finish
+	}
+	r.transaction, r.spec = t, t.Plan.Spec
+	_ = r.request.Decode(t.Plan.Request) // It was decoded on arrival.
+	l.store.StartRead(r.runFunction, r.finishFunction)
+}
+
+func (r *subjectRead) run(reader state.Reader) {
+	r.view = r.leader.table.NewView(reader)
+	r.subject = r.spec.FindSubject(&r.view, &r.request)
+}
+
+func (r *subjectRead) finish(isComplete bool) {
+	l, t := r.leader, r.transaction
+	switch {
+	case l.leader != l:
+	case !isComplete:
+		l.refuseTransaction(t, schema.Unavailable)
+	default:
+		l.planTransaction(l.now, t, &r.request, r.subject)
 		if cancel := t.findCancellation(); cancel != nil {
 			l.cancelTransaction(l.now, t, cancel)
 		}
-	})
+	}
+	r.transaction, r.subject, r.view, l.idleSubjectRead = nil, nil, orders.View{}, r
 }

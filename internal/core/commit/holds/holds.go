@@ -74,6 +74,17 @@ func CountActive(reader state.Reader, customer []byte) (count int) {
 	return count
 }
 
+// IsListedActive reports whether a customer's row has the hold of attempt as active. It also does the job of ProbeCustomer.
+func IsListedActive(reader state.Reader, customer []byte, attempt schema.AttemptID) bool {
+	row, _ := reader.Get(state.CustomerHolds, customer)
+	for entry := range slices.Chunk(row, entrySize) {
+		if schema.ParseAttemptKey(entry[:filterOffset]) == attempt {
+			return entry[endOffset] == 0
+		}
+	}
+	return false
+}
+
 // ProbeCustomer reads the row that every replica needs to apply the end of a customer's hold. A leader calls it first, so
 // that a lost row fails only that read, instead of blocking the group in the middle of an entry.
 func ProbeCustomer(reader state.Reader, customer []byte) { reader.Get(state.CustomerHolds, customer) }

@@ -96,18 +96,35 @@ func (q Query) List(reader state.Reader) []schema.AttemptID {
 
 // Scan is List with the number of entries that it has visited.
 func (q Query) Scan(reader state.Reader) (attempts []schema.AttemptID, visitedCount int) {
-	const entrySize = state.HashSize + schema.AttemptKeySize
-	reader.ScanHash(q.Table, appendEntry(make([]byte, 0, entrySize), q.Hash, q.First), func(key []byte) bool {
-		if q.End != (schema.AttemptID{}) && schema.ParseAttemptKey(key[:entrySize]).Compare(q.End) >= 0 {
-			return false
+	s := &queryScan{Query: q}
+	reader.ScanHash(q.Table, appendEntry(s.start[:0], q.Hash, q.First), s.visitEntry)
+	return s.attempts, s.visitedCount
+}
+
+const entrySize = state.HashSize + schema.AttemptKeySize
+
+// queryScan has all that a typical Scan passes to its Reader, in one allocation.
+type queryScan struct {
+	Query
+	attempts     []schema.AttemptID
+	visitedCount int
+	start        [entrySize]byte
+	firstAttempt [1]schema.AttemptID
+}
+
+func (s *queryScan) visitEntry(key []byte) (mayContinue bool) {
+	attempt := schema.ParseAttemptKey(key[:entrySize])
+	if s.End != (schema.AttemptID{}) && attempt.Compare(s.End) >= 0 {
+		return false
+	}
+	s.visitedCount++
+	if len(s.SKUs) == 0 || slices.ContainsFunc(s.SKUs, SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain) {
+		if s.attempts == nil {
+			s.attempts = s.firstAttempt[:0]
 		}
-		visitedCount++
-		if len(q.SKUs) == 0 || slices.ContainsFunc(q.SKUs, SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain) {
-			attempts = append(attempts, schema.ParseAttemptKey(key[:entrySize]))
-		}
-		return q.Limit == 0 || len(attempts) < q.Limit
-	})
-	return attempts, visitedCount
+		s.attempts = append(s.attempts, attempt)
+	}
+	return s.Limit == 0 || len(s.attempts) < s.Limit
 }
 
 // RowSource locates the rows that an index leads to: each key is KeyPrefix and the result of AppendRowKey.

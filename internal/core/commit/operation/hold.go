@@ -72,11 +72,7 @@ func checkActiveHoldCount(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, St
 
 // findHold returns an encoded schema.HoldView.
 func findHold(view View, request *schema.Request) (subject []byte) {
-	subject = view.FindHold(schema.HoldID(request.Order))
-	if hold, err := schema.DecodeHoldView(subject); err == nil && hold.Status == schema.HoldActive {
-		holds.ProbeCustomer(view, hold.Customer)
-	}
-	return subject
+	return view.FindHoldToEnd(schema.HoldID(request.Order))
 }
 
 func resolveRelease(request *schema.Request, subject []byte) {
@@ -89,7 +85,7 @@ func planRelease(plan *Plan, request *schema.Request, subject []byte) {
 	reader := codec.NewReader(subject)
 	if state := schema.ReadHoldState(&reader); state.Status != schema.HoldActive {
 		request.Cart.Hold.UsedBy = state.EndedBy
-		plan.Decline, plan.Request = schema.HoldNotActive, request.Append(nil)
+		plan.Decline, plan.Request = schema.HoldNotActive, request.Encode()
 	}
 	plan.MinCreatedAt, plan.PurchasedAt = request.Cart.Hold.CreatedAt, request.Cart.Hold.CreatedAt
 	for _, line := range request.Cart.Lines {
@@ -104,22 +100,32 @@ func planRelease(plan *Plan, request *schema.Request, subject []byte) {
 // planHoldCheckout takes a nil subject for a hold that does not exist.
 func planHoldCheckout(plan *Plan, request *schema.Request, subject []byte) {
 	addPayment(plan, request)
-	switch hold, err := schema.DecodeHoldView(subject); {
-	case err != nil || !bytes.Equal(hold.Customer, request.Owner) || !haveSameLines(hold.Lines, request.Cart.Lines):
+	reader := codec.NewReader(subject)
+	state := schema.ReadHoldState(&reader)
+	hold, err := schema.DecodeRecord(reader.PeekRest())
+	switch _, customer, _ := schema.PeekKey(hold.Request); {
+	case err != nil || !bytes.Equal(customer, request.Owner) || !hasLines(hold.Request, request.Cart.Lines):
 		plan.Decline = schema.HoldMismatch
-	case hold.Status != schema.HoldActive:
+	case state.Status != schema.HoldActive:
 		plan.Decline = schema.HoldNotActive
 	default:
-		request.Cart.Hold.CreatedAt, request.Cart.Hold.ExpiresAt = hold.CreatedAt, hold.ExpiresAt
-		plan.Request, plan.MinCreatedAt, plan.HoldExpiry = request.Append(nil), hold.CreatedAt, hold.ExpiresAt
+		plan.MinCreatedAt, plan.HoldExpiry = hold.CreatedAt, hold.GetHoldExpiry()
+		request.Cart.Hold.CreatedAt, request.Cart.Hold.ExpiresAt = plan.MinCreatedAt, plan.HoldExpiry
+		plan.Request = request.Encode()
 	}
 }
 
-// haveSameLines ignores their order.
-func haveSameLines(a, b []schema.Line) bool {
-	isEqual := func(a, b schema.Line) bool { return a.Compare(b) == 0 }
-	sortLines := func(lines []schema.Line) []schema.Line {
-		return slices.SortedFunc(slices.Values(lines), schema.Line.Compare)
+// hasLines reports whether an encoded request has exactly lines, in any order.
+func hasLines(encoded []byte, lines []schema.Line) bool {
+	const typicalLineCount = 4
+	stored := make([]schema.Line, 0, typicalLineCount)
+	for line := range schema.PeekLines(encoded) {
+		stored = append(stored, line)
 	}
-	return slices.EqualFunc(a, b, isEqual) || slices.EqualFunc(sortLines(a), sortLines(b), isEqual)
+	isEqual := func(a, b schema.Line) bool { return a.Compare(b) == 0 }
+	if slices.EqualFunc(stored, lines, isEqual) {
+		return true
+	}
+	slices.SortFunc(stored, schema.Line.Compare)
+	return slices.EqualFunc(stored, slices.SortedFunc(slices.Values(lines), schema.Line.Compare), isEqual)
 }

@@ -32,7 +32,7 @@ func planRefund(plan *Plan, request *schema.Request, subject []byte) {
 	}
 	part := request.Refunded
 	part.Progress, plan.Decline = order.ComputeProgress(&cart, part)
-	plan.Request = request.Append(nil)
+	plan.Request = request.Encode()
 
 	paymentKind, lineKind := commit.Return, commit.WriteOff
 	if cart.Payment.IsCard() {

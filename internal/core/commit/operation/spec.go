@@ -38,8 +38,8 @@ type View interface {
 	state.Reader
 	// Read answers a read request.
 	Read(request *schema.Request) schema.Response
-	// FindHold returns an encoded schema.HoldView, or nil.
-	FindHold(id schema.HoldID) []byte
+	// FindHoldToEnd returns an encoded schema.HoldView, or nil. It also reads the rows that the apply of an end needs.
+	FindHoldToEnd(id schema.HoldID) []byte
 }
 
 // Writer stores what derives from a commit.

@@ -18,7 +18,12 @@ func (w *commitWriter) WriteHold(commit operation.Commit) {
 }
 
 // FindHold returns an encoded schema.HoldView, or nil.
-func (v View) FindHold(id schema.HoldID) []byte {
+func (v View) FindHold(id schema.HoldID) []byte { return v.findHold(id, false) }
+
+// FindHoldToEnd is FindHold with holds.ProbeCustomer, whose row saves the read of an active hold's state.
+func (v View) FindHoldToEnd(id schema.HoldID) []byte { return v.findHold(id, true) }
+
+func (v View) findHold(id schema.HoldID, probesCustomer bool) []byte {
 	encoded := v.getRecord(schema.OrderID(id))
 	if encoded == nil {
 		return nil
@@ -27,7 +32,11 @@ func (v View) FindHold(id schema.HoldID) []byte {
 	if record.Code != schema.OK || schema.PeekOperation(record.Request) != schema.Hold || record.GetOrderID() != schema.OrderID(id) {
 		return nil
 	}
-	view := newActiveHoldView(encoded) // The next read invalidates encoded.
+	view := newActiveHoldView(encoded)
+	record.Request = view[len(view)-len(record.Request):] // The next read invalidates encoded.
+	if _, customer, _ := schema.PeekKey(record.Request); probesCustomer && holds.IsListedActive(v.Reader, customer, id.Attempt) {
+		return view
+	}
 	if state := holds.GetState(v.Reader, holds.Position{ExpiresAt: record.GetHoldExpiry(), ID: id}); state.Status != schema.HoldActive {
 		return append(state.Append(nil), view[len(view)-len(encoded):]...)
 	}

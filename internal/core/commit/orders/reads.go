@@ -53,7 +53,7 @@ func (v View) FindOrder(id schema.OrderID) []byte {
 func (v View) Read(request *schema.Request) schema.Response {
 	switch request.Operation {
 	case schema.GetOutcome, schema.GetAdjustment:
-		return schema.NewResponse(v.FindOutcome(v.HashKey(v.HashName(request.Owner), request.Key), request.Append(nil)))
+		return schema.NewResponse(v.FindOutcome(v.HashKey(v.HashName(request.Owner), request.Key), request.Encode()))
 	case schema.GetOrder:
 		return schema.NewResponse(v.appendOrderView(nil, v.FindOrder(request.Order)))
 	case schema.GetHold:

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -16,6 +17,8 @@ const (
 	// These limits bound the memory that an outage of the witnesses takes.
 	maxSubjectCount = 1 << 16
 	maxHeldCount    = 1 << 17
+	// maxUnindexedCount writes are searched faster than they are added to a map and removed from it.
+	maxUnindexedCount = 512
 )
 
 // Gate withholds the effects of a group's unshared writes until their log entries are witnessed, which means that a group
@@ -39,13 +42,15 @@ type Gate struct {
 	// listedIndex is the entry of the last write that a list may show.
 	listedIndex uint64
 	// writes is in log order. indexesBySubject covers the first indexedCount of them, and only FindWrite adds to it,
-	// so a follower does not pay for it.
+	// so neither a follower nor a leader with a prompt witness pays for it.
 	writes           []write
 	indexesBySubject map[uint64]uint64
 	indexedCount     int
 	// Only a leader holds anything. responses is in the order of their expiry.
 	responses []heldResponse
 	actions   []heldAction
+	// spareActions is empty, and saves the growth of actions after each witness.
+	spareActions []heldAction
 }
 
 // Responder is the part of an rpc.Responder that a Gate uses.
@@ -126,7 +131,7 @@ func (g *Gate) ReadState(reader *codec.Reader) {
 // StopLeading refuses the held responses, and drops the held actions.
 func (g *Gate) StopLeading() {
 	g.refuseResponses(len(g.responses))
-	g.actions = nil
+	g.actions, g.spareActions = nil, nil
 }
 
 // GetWitnessedIndex returns the highest index that this replica knows to be witnessed.
@@ -138,17 +143,27 @@ func (g *Gate) GetRequiredIndex() uint64 { return g.omitWitnessed(g.requiredInde
 // FindWrite returns the index that must be witnessed before subject is revealed, or 0. Without unwitnessed writes it
 // returns 0 for every subject, so a caller that has to compute subject can test GetRequiredIndex first.
 func (g *Gate) FindWrite(subject uint64) uint64 {
-	for ; g.indexedCount < len(g.writes); g.indexedCount++ {
+	for ; g.indexedCount < len(g.writes)-maxUnindexedCount; g.indexedCount++ {
 		if g.indexesBySubject == nil {
 			g.indexesBySubject = map[uint64]uint64{}
 		}
 		g.indexesBySubject[g.writes[g.indexedCount].subject] = g.writes[g.indexedCount].index
 	}
-	index := max(g.commonIndex, g.indexesBySubject[subject])
+	index := max(g.commonIndex, g.findLastWrite(subject))
 	if subject >= g.minOverflowSubject {
 		index = max(index, g.overflowIndex)
 	}
 	return g.omitWitnessed(index)
+}
+
+// findLastWrite starts with the newest write, which is the usual subject.
+func (g *Gate) findLastWrite(subject uint64) (index uint64) {
+	for _, w := range slices.Backward(g.writes[g.indexedCount:]) {
+		if w.subject == subject {
+			return w.index
+		}
+	}
+	return g.indexesBySubject[subject]
 }
 
 // FindListedWrite is FindWrite for all subjects, without the writes of AddUnlistedWrite.
@@ -190,15 +205,7 @@ func (g *Gate) ObserveWitnessed(now time.Time, index uint64) {
 		return
 	}
 	g.witnessedIndex = index
-	for ; len(g.writes) > 0 && g.writes[0].index <= index; g.writes = g.writes[1:] {
-		if g.indexedCount == 0 {
-			continue
-		}
-		g.indexedCount--
-		if subject := g.writes[0].subject; g.indexesBySubject[subject] <= index {
-			delete(g.indexesBySubject, subject)
-		}
-	}
+	g.removeWrites(index)
 	g.responses = slices.DeleteFunc(g.responses, func(held heldResponse) bool {
 		if held.index <= index {
 			g.Responder.Respond(held.caller, held.response)
@@ -206,9 +213,26 @@ func (g *Gate) ObserveWitnessed(now time.Time, index uint64) {
 		return held.index <= index
 	})
 	actions := g.actions
-	g.actions = nil
+	g.actions, g.spareActions = g.spareActions, nil
 	for _, held := range actions {
 		g.RunWhenWitnessed(now, held.index, held.run)
+	}
+	clear(actions)
+	g.spareActions = actions[:0]
+}
+
+// removeWrites removes those up to index. It moves the others unless they are many, so that writes need no new memory.
+func (g *Gate) removeWrites(index uint64) {
+	count := sort.Search(len(g.writes), func(i int) bool { return g.writes[i].index > index })
+	for _, w := range g.writes[:min(count, g.indexedCount)] {
+		if g.indexesBySubject[w.subject] <= index {
+			delete(g.indexesBySubject, w.subject)
+		}
+	}
+	if g.indexedCount = max(g.indexedCount-count, 0); len(g.writes)-count <= max(count, maxUnindexedCount) {
+		g.writes = slices.Delete(g.writes, 0, count)
+	} else {
+		g.writes = g.writes[count:]
 	}
 }
 

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -217,5 +218,39 @@ func TestListWaitsForListedAndUnknownWritesOnly(t *testing.T) {
 	actual = append(actual, g.FindListedWrite(), g.FindWrite(2))
 	if expected := []uint64{11, 12, 0, 12}; !slices.Equal(actual, expected) {
 		t.Fatalf("the indexes are %v, expected %v", actual, expected)
+	}
+}
+
+func TestSubjectsAreFoundWhetherOrNotTheyAreIndexed(t *testing.T) {
+	const subjectCount = 3 * maxUnindexedCount
+	g, random := newTestGate(t), rand.New(rand.NewPCG(1, 2))
+	var lastIndexes [subjectCount]uint64
+	for range 50 * subjectCount {
+		subject := random.Uint64N(subjectCount)
+		g.applyEntry(subject)
+		lastIndexes[subject] = g.appliedIndex
+		if random.IntN(maxUnindexedCount) == 0 {
+			g.ObserveWitnessed(startTime, g.witnessedIndex+random.Uint64N(g.appliedIndex-g.witnessedIndex+1))
+		}
+		subject = random.Uint64N(subjectCount)
+		if index, expected := g.FindWrite(subject), g.omitWitnessed(lastIndexes[subject]); index != expected {
+			t.Fatalf("subject %d waits for the index %d, expected %d", subject, index, expected)
+		}
+	}
+}
+
+func TestPromptlyWitnessedWritesAllocateNothing(t *testing.T) {
+	g, action := newTestGate(t), func(time.Time) {}
+	applyRound := func() {
+		for subject := range uint64(100) {
+			g.applyEntry(g.appliedIndex + subject)
+			g.RunWhenWitnessed(startTime, g.FindWrite(g.appliedIndex-1+subject), action)
+		}
+		g.ObserveWitnessed(startTime, g.appliedIndex-50)
+	}
+	applyRound()
+	applyRound()
+	if count := testing.AllocsPerRun(100, applyRound); count > 0 || g.indexesBySubject != nil {
+		t.Errorf("a round has %v allocations and %d indexed subjects, expected none", count, len(g.indexesBySubject))
 	}
 }
