@@ -23,6 +23,9 @@ var (
 // File is an open sstable. Any number of goroutines may read it, each with its own Cursor.
 type File struct {
 	Descriptor
+	// OnColdRead, unless it is nil, is called for each block whose read fails with ErrWouldBlock.
+	OnColdRead func()
+
 	handle *handle
 	// index is nil if damage prevented Open from reading it.
 	index    *index
@@ -112,7 +115,11 @@ func (f *File) readChecked(input *input, offset int64, size, unitSize int) ([]by
 
 func (f *File) readBlock(input *input, block int) ([]byte, error) {
 	handle := f.index.blocks[block]
-	return f.readChecked(input, handle.offset, int(handle.size), int(handle.size))
+	data, err := f.readChecked(input, handle.offset, int(handle.size), int(handle.size))
+	if err != nil && errors.Is(err, ErrWouldBlock) && f.OnColdRead != nil {
+		f.OnColdRead()
+	}
+	return data, err
 }
 
 // ReadVerified reads the whole file from the disk, and passes its bytes to visit in order, after checking them.
@@ -181,12 +188,15 @@ func (f *File) Salvage() Salvage {
 	return salvage
 }
 
-// Prefetch starts to read the file into the page cache.
-func (f *File) Prefetch() {
+// Prefetch starts to read the file into the page cache. task counts bytes, and the error is that of its cancellation.
+func (f *File) Prefetch(task *background.Task) (err error) {
 	// The kernel reads at most its readahead size per request.
-	for offset := int64(0); f.index != nil && offset < f.Size; offset += readAheadSize {
+	for offset := int64(0); f.index != nil && offset < f.Size && err == nil; offset += readAheadSize {
 		f.handle.prefetch(offset, readAheadSize)
+		task.YieldCore()
+		err = task.FinishStep(readAheadSize)
 	}
+	return err
 }
 
 // PrefetchBlock starts to read the block that a Seek of key needs into the page cache.

@@ -97,6 +97,8 @@ type Directory struct {
 	reservedSize atomic.Int64
 	// These are the semaphores of background reads. They are separate so that lookups do not queue behind scans.
 	coldReadSlots, longReadSlots, slicedReadSlots chan struct{}
+	// prefetchSlot is taken while a file is read ahead after cold reads.
+	prefetchSlot chan struct{}
 
 	storesMutex sync.Mutex
 	// stores is nil after Close.
@@ -150,7 +152,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 		handles:       sstable.NewHandleCache(fileSystem, cmp.Or(options.MaxOpenFileCount, math.MaxInt)),
 		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
 		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),
-		slicedReadSlots: make(chan struct{}, maxSlicedReadCount),
+		slicedReadSlots: make(chan struct{}, maxSlicedReadCount), prefetchSlot: make(chan struct{}, 1),
 	}
 	d.smallFiles = d.readSmallFiles()
 	err := d.checkIdentity()

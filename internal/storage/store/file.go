@@ -44,6 +44,7 @@ type file struct {
 	tree           *tree
 	referenceCount atomic.Int32
 	hasFilter      atomic.Bool
+	coldReadCount  atomic.Int64
 	// isMerging is guarded by tree.commitMutex.
 	isMerging bool
 }
@@ -58,6 +59,7 @@ func (t *tree) openFile(info fileInfo) (*file, error) {
 	}
 	f := &file{fileInfo: info, File: table, tree: t}
 	f.referenceCount.Store(1)
+	table.OnColdRead = f.countColdRead
 	return f, nil
 }
 

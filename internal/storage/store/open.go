@@ -137,7 +137,7 @@ func (t *tree) prefetchMutableTables() {
 	t.visitFiles(func(f *file) {
 		if f.table.GetKind() == state.MutableKind && f.Size <= remainingSize {
 			remainingSize -= f.Size
-			f.Prefetch()
+			_ = f.Prefetch(nil) // Nothing cancels it.
 		}
 	})
 }

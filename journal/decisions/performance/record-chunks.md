@@ -31,5 +31,3 @@ A lookup in an index block now skips the lower hashes without storing them, and 
 | Columns per field | On paper 14 bytes for a standard record. But a sale mixes about 15 layouts in a block of 80 rows, and the store would know the schema. |
 | Templates with bit masks per file, for access to a single row | On paper 21 bytes. A lookup would miss the cache in five templates, at 0.5 µs each on this machine. |
 | Mapping the files, to save the read's 5 µs | A page that has left the cache would block the event loop. |
-
-**Wrong guess.** A new leader's files are not in the page cache, so cold reads seemed a likely cost of a failover. On a disk they were 1% of its time in the following 5 s.
