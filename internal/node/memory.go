@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
 )
 
 const (
@@ -59,6 +61,7 @@ func limitMemory(ctx context.Context, prefault *prefaultState, getCheckoutRate f
 		pacer.followCycles(ctx)
 	}
 	var heapLimit int64
+	var collapser offheap.HeapCollapser
 	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
 		// Between two samples the stores grow too.
 		limit := computeHeapLimit(residentBytes+residentLimit/residentMarginDivisor, residentLimit)
@@ -70,8 +73,12 @@ func limitMemory(ctx context.Context, prefault *prefaultState, getCheckoutRate f
 			return
 		}
 		isPrefaulting := prefault.isStarted.Load() && heapLimit >= 2*minHeapGoal
-		if recentBytes := pacer.takeSample(heapLimit, getCheckoutRate(), isPrefaulting); isPrefaulting {
+		recentBytes := pacer.takeSample(heapLimit, getCheckoutRate(), isPrefaulting)
+		if isPrefaulting {
 			pacer.ignoreAllocation(prefaultHeap(func() bool { return !prefault.isPaused.Load() && ctx.Err() == nil }, recentBytes))
+		}
+		if recentBytes >= minCollapsingBytes {
+			collapser.Collapse(int(sumHeapClasses("objects", "unused", "free", "stacks", "released")))
 		}
 	})
 	if err != nil {

@@ -25,6 +25,8 @@ const (
 	// minAllocatedBytes per sample fill minHeapGoal within 2 minutes. After that time the runtime would collect anyway,
 	// and release the pages that the cycle had not used.
 	minAllocatedBytes = 2 << 20
+	// From minCollapsingBytes per sample, huge pages save more than it costs to move the heap's growth there.
+	minCollapsingBytes = 16 << 20
 )
 
 // prefaultState is what prefaultMemory tells the pacer of the heap.
@@ -65,19 +67,23 @@ func (n *node) prefaultMemory(ctx context.Context) {
 	}
 }
 
-func readResidentHeapBytes() (residentBytes int64) {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+// sumHeapClasses returns the bytes of some of the runtime's classes of heap memory.
+func sumHeapClasses(classes ...string) (totalBytes int64) {
+	var samples []metrics.Sample
+	for _, class := range classes {
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
 	metrics.Read(samples)
 	for _, sample := range samples {
-		residentBytes += int64(sample.Value.Uint64())
+		totalBytes += int64(sample.Value.Uint64())
 	}
-	return residentBytes
+	return totalBytes
 }
 
 // prefaultHeap keeps minHeapGoal resident, after recentBytes of allocations in this sample. It returns what it has allocated.
 func prefaultHeap(mayContinue offheap.Gate, recentBytes int64) (garbageBytes int64) {
 	// A collection starts before the goal.
-	if residentBytes := readResidentHeapBytes(); residentBytes < minHeapGoal*3/4 && mayContinue() {
+	if residentBytes := sumHeapClasses("objects", "unused", "free"); residentBytes < minHeapGoal*3/4 && mayContinue() {
 		garbageBytes = min(minHeapGoal*7/8-residentBytes, maxPrefaultStepBytes)
 		offheap.PrefaultHeap(mayContinue, int(garbageBytes))
 	} else {
