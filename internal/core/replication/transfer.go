@@ -99,13 +99,17 @@ func (g *raftGroup) abortHopelessTransfer() {
 }
 
 // transferToAnyFollower acts only on a leader. If the transfer fails, the next one goes to another follower.
+// One that is out of service for another group's sake can succeed, so it gets a term's first transfer, but no repetition.
 func (g *raftGroup) transferToAnyFollower() {
 	if g.node == nil || !g.isLeader() {
 		return
 	}
 	failedID := g.transfer.transfereeID
 	g.transfer.transfereeID = raft.None
-	if successorID := g.selectSuccessor(func(member int) bool { return getRaftID(member) != failedID }); successorID != raft.None {
+	successorID := g.selectSuccessor(func(member int) bool {
+		return getRaftID(member) != failedID && (g.transfer.attemptCount == 0 || !g.set.IsOutOfService(g.getSetMember(member)))
+	})
+	if successorID != raft.None {
 		g.startTransfer(successorID)
 	}
 }

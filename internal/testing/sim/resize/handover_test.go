@@ -72,6 +72,22 @@ func TestTransferToMemberThatDrainsIsRedirected(t *testing.T) {
 	})
 }
 
+// Each transfer stops the group for a tick.
+func TestTransfersAreNotRepeatedWhileAllMembersDrain(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		for _, n := range s.ListMembers(sim.OrderGroup) {
+			n.PostEvent(message.ReplicationPort, replication.Drain{})
+		}
+		s.RunFor(4 * replication.TickInterval)
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgTimeoutNow) })
+		s.RunFor(20 * replication.TickInterval)
+		sim.RequireEqual("the count of transfers to draining members", len(s.Held), 0)
+		s.ReleaseMessages()
+		s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
+	})
+}
+
 // On a thread of its own, the replica may have proposed a write of which the Host has no sign yet.
 func TestTransferWaitsUntilReplicaRefusesUnkeyedWrites(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
