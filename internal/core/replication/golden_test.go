@@ -74,6 +74,10 @@ func TestFormatsAreFrozen(t *testing.T) {
 		g.set.SendProbe(1, *probe)
 		recorder.AddPayload(values, "Probe")
 	}
+	upgraded := newGoldenGroup(t, recorder, false)
+	upgraded.host.Outbox.VersionGate.Activate(version.Second)
+	upgraded.set.SendProbe(1, liveness.Probe{ExternalDelay: 11})
+	recorder.AddPayload(values, "Probe with an external delay")
 
 	newGoldenGroup(t, recorder, true).tickDetachedLog()
 	request := message.Message{Payload: recorder.Payload}

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // replicaSet is the Host's state for the five nodes that some of its groups share. It implements liveness.ReplicaSet.
@@ -75,13 +76,20 @@ func (s *replicaSet) GetApplyStall() (stall time.Duration) {
 
 func (s *replicaSet) SendProbe(member int, probe liveness.Probe) {
 	payload := s.planner.AppendReport(probe.Append(newPayload(message.Probe, s.firstGroup, 0)))
+	if probe.ExternalDelay > 0 && s.host.Outbox.VersionGate.Allows(version.Second) {
+		payload = codec.AppendUint(payload, uint64(probe.ExternalDelay))
+	}
 	s.host.Outbox.Send(message.Address{Node: s.members[member], Port: message.ReplicationPort}, payload)
 }
 
 func (h *Host) receiveProbe(now time.Time, from layout.NodeID, firstGroup layout.GroupID, reader *codec.Reader) {
 	for _, s := range h.sets {
 		if member := s.findMember(from); s.firstGroup == firstGroup && member >= 0 && member != s.self {
-			if probe, report := liveness.ReadProbe(reader), placement.ReadReport(reader); reader.Err() == nil {
+			probe, report := liveness.ReadProbe(reader), placement.ReadReport(reader)
+			if reader.HasMore() {
+				probe.ExternalDelay = time.Duration(reader.ReadUint())
+			}
+			if reader.Err() == nil {
 				s.planner.ReceiveReport(member, report)
 				s.ReceiveProbe(now, member, probe)
 			}

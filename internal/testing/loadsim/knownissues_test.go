@@ -69,23 +69,6 @@ func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Deterministic, s.P99 >= maxP99, "a p99 of %v, 3 s after the loss", s.P99)
 }
 
-// On machines of their own, the leader is replaced: see TestSaturatedLeaderOnSlowLinkLosesItsGroups.
-func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
-	t.Parallel()
-	var summary Summary
-	for seed := uint64(4); seed < 28; seed++ { // About one seed of four shows it.
-		c := Start(Options{Seed: seed, SharedCoreCount: 2, CoreCount: 1})
-		c.Run(3 * time.Second)
-		c.SetLoad(Load{Rate: 60_000, MaxAttemptCount: 6})
-		c.Run(time.Second)
-		c.SetConditions(Conditions{MbitPerSecond: 16.8}, c.GetLeader(0))
-		if summary = c.Run(3 * time.Second).Summarize(); len(summary.LeaderChanges) == 0 {
-			break
-		}
-	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, len(summary.LeaderChanges) == 0, "the leader kept its groups: %v", summary)
-}
-
 // These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them. The threefold
 // one commits about 85%, although the first of its four seconds passes before anything is shed.
 func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {

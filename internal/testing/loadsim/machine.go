@@ -73,7 +73,7 @@ func (m *machine) startProcess() {
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID, Recorder: &m.recorder,
 		Sensors: liveness.Sensors{
-			CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
+			CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, MeasureQueueDelay: m.measureQueueDelay, ReadCPUTime: m.getProcessCPUTime,
 			ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
 			CoreCount:        cmp.Or(m.cluster.SharedCoreCount, m.cluster.CoreCount), ReadIdleTime: m.getIdleTime,
 		},

@@ -63,6 +63,14 @@ func (m *machine) reserveLink(l *link, peer layout.NodeID, start time.Duration, 
 	return l.flows[index].freeAt
 }
 
+// measureQueueDelay omits the peer's ingress, which belongs to another timeline.
+func (m *machine) measureQueueDelay(peer layout.NodeID) time.Duration {
+	if index := slices.IndexFunc(m.egress.flows, func(f flow) bool { return f.peer == peer }); index >= 0 {
+		return max(m.egress.flows[index].freeAt-m.now, 0)
+	}
+	return 0
+}
+
 func (m *machine) getDelay(peer *machine) time.Duration {
 	if m.Zone == peer.Zone {
 		return m.costs.LocalRoundTrip/2 + m.conditions.Delay

@@ -1,6 +1,7 @@
 package loadsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,35 @@ func TestSaturatedLeaderOnSlowLinkLosesItsGroups(t *testing.T) {
 	c.Run(100 * time.Millisecond)
 	s := phase.Summarize(leader)
 	expectSummary(t, "5 s after the fault", s, s.P99 <= normalP99 && countOrderSetGroups(c)[leader] == 0)
+}
+
+// No member has room, so only the failure detector can replace these leaders.
+func TestSlowLeaderOnSaturatedSharedCoresIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		rate, slowdown float64
+		fault          Conditions
+		maxDuration    time.Duration
+	}{
+		"slow link": {60_000, 1, Conditions{MbitPerSecond: 16.8}, 1500 * time.Millisecond},
+		"quota":     {7000, 4, Conditions{Slowdown: 4, StoppedPercent: 80}, 5 * time.Second},
+	} {
+		for seed := uint64(4); seed < 7 || *isFullMatrix && seed < 28; seed++ {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				c := Start(Options{Seed: seed, SharedCoreCount: 2, CoreCount: 1})
+				c.Run(3 * time.Second)
+				c.SetConditions(Conditions{Slowdown: test.slowdown}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
+				c.SetLoad(Load{Rate: test.rate, MaxAttemptCount: 6})
+				leader, faultTime := c.GetLeader(0), c.Run(time.Second).End
+				c.SetConditions(test.fault, leader)
+				for countOrderSetGroups(c)[leader] > 0 {
+					if c.Run(100*time.Millisecond).End-faultTime > test.maxDuration {
+						t.Fatalf("the slow node leads %d groups after %v, expected none", countOrderSetGroups(c)[leader], test.maxDuration)
+					}
+				}
+			})
+		}
+	}
 }
 
 // Each order set has one group, so there is nothing to spread.

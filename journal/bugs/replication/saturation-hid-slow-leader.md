@@ -1,4 +1,4 @@
-# Saturation hides a slow leader (open)
+# Saturation hides a slow leader
 
 **Found by** two [slow-machine cases](../../decisions/testing/slow-machine-faults.md#what-failed) on a busy host, which waited 10 and 12 s, and by one run in which a leader was limited to 2 MiB/s after a follower had lost its disk.
 A model reproduced both on six cores of a host whose load average was 47 to 270 on 32 vCPUs, with up to 20% steal time. No answer was wrong.
@@ -31,9 +31,22 @@ In the simulator, a leader six times slower with 2 MiB/s leads nothing after 5 s
 
 [Bounding the allowed silence by the iterations](outage-delayed-next-failover.md) made it rarer there: the leader stays in 4 of 18 seeds, against about three of four.
 
-**Left to try.** Comparing the kernel's send queues and round trips, which a node's own load does not lengthen.
+**Fix.** No bound on the round trip can work, because load lengthens it too. A leader now measures the delay that no load causes, and its probes carry that from cluster version 2 on.
+Followers count what exceeds 60 ms and the successor's backoff as evidence, also on contended cores. It is measured only while load excuses the link, so it costs nothing otherwise.
 
-**Test.** `TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected`, an expected failure.
+| Part | Measurement | Simulated on two shared cores: the leader is replaced after | Before |
+|---|---|---|---|
+| A full link | TCP's round trip above its minimum, and the unsent bytes that the congestion window holds back | 0.25 to 0.75 s in 8 seeds, at 60,000/s and 2 MiB/s | 2 to 2.75 s in 6 of them, and not within 3 s in 2 |
+| A stopped process | The share of 0.5 s in which a tick was overdue without CPU time or a wait for a core | 1 to 4 s in 4 seeds, with 80% stopped and cores four times slower | 7.5 s in one, and not within 8 s in 3 |
+
+The link's queue was 100 to 300 ms only for the first 0.75 s. The leader then committed almost nothing, and its link was empty, so a slower rule would never see it.
+On a real kernel, a token bucket of 16 Mbit/s gave 100 ms after 0.2 to 0.6 s of overload, and a receiver that read nothing for a second gave 6 ms. Whole clusters of real processes were not measured.
+
+**Failed.** The queue's current delay is a sawtooth that a probe samples at its lowest, and three followers must suspect at once: 3 of 24 seeds took over 1.5 s.
+With a maximum that decays at half the speed of time one did, and at a quarter none. The price is that one queue of about 120 ms on three links replaces a saturated leader.
+Weighting late ticks changed nothing, since the followers' ticks were on time. The shorter of two consecutive ticks' stops: a period of 100 ms often has a second, short tick, so the evidence kept falling to 0, and a replacement took up to 8 s.
+
+**Tests.** `TestSlowLeaderOnSaturatedSharedCoresIsReplaced`, `TestFullLinkCausesQueueDelay`, `TestOnlyRepeatedStopsExceedMarginOfExternalDelay`.
 
 ## Other waits and drops
 

@@ -235,6 +235,8 @@ func (d *Detector) updateSuspects() {
 		switch {
 		case !d.hasQuorum: // The fault is more likely this node's own.
 			excess = -suspicionEvidence
+		case d.getExcessExternalDelay(member) > 0:
+			excess = max(excess, d.getExcessExternalDelay(member))
 		case excess > maxContendedEvidence && !d.suspects.Contains(member) && d.monitor.isContended():
 			excess = maxContendedEvidence
 		}

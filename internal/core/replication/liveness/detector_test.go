@@ -37,7 +37,20 @@ func (n *testNode) HandleDegradation(member int) {
 func (n *testNode) SendProbe(member int, probe Probe) {
 	if receiver := n.cluster.nodes[member]; !receiver.isPaused && !n.blockedReceivers.Contains(member) {
 		reader := codec.NewReader(probe.Append(nil))
-		receiver.ReceiveProbe(n.cluster.now, n.self, ReadProbe(&reader))
+		received := ReadProbe(&reader)
+		received.ExternalDelay = probe.ExternalDelay
+		receiver.ReceiveProbe(n.cluster.now, n.self, received)
+	}
+}
+
+// saturateWithFullLinks makes n a saturated leader whose messages to receivers wait in the network.
+func (n *testNode) saturateWithFullLinks(receivers layout.MemberSet) {
+	n.health.IsLeading, n.monitor.load.allowance = true, maxAllowance
+	n.monitor.sensors.MeasureQueueDelay = func(peer layout.NodeID) time.Duration {
+		if receivers.Contains(int(peer)) {
+			return 2 * externalDelayMargin
+		}
+		return externalDelayMargin
 	}
 }
 
@@ -85,6 +98,8 @@ func TestQuorumDegradesOnlyFaultyMember(t *testing.T) {
 		"slow under its own load": {func(nodes []*testNode) {
 			nodes[faulty].applyStall, nodes[faulty].monitor.load.allowance = 100*time.Millisecond, maxAllowance
 		}, nil},
+		"saturated leader with a full link": {func(nodes []*testNode) { nodes[faulty].saturateWithFullLinks(0b01111) }, []int{faulty}},
+		"two followers with full links":     {func(nodes []*testNode) { nodes[faulty].saturateWithFullLinks(0b00011) }, nil},
 		"all members equally slow": {func(nodes []*testNode) {
 			for _, n := range nodes {
 				n.applyStall = 100 * time.Millisecond

@@ -10,6 +10,8 @@ const (
 	minBusyShare = 0.5
 	// loadWindow is the period of a container's CPU quota, and exceeds the bursts of a normal load.
 	loadWindow = 100 * time.Millisecond
+	// A single pause of any length counts for one loadWindow in stopWindow.
+	stopWindow = 5 * loadWindow
 	// cpuSampleInterval limits the system calls of a loadMeter. Shorter delays do not matter.
 	cpuSampleInterval = 2 * time.Millisecond
 	// sequentialWriteCount is the number of log writes that a checkout or a round of votes waits for.
@@ -27,6 +29,8 @@ type loadMeter struct {
 	iteratedAt, sampledAt, runQueueReadAt time.Time
 	// longestGap is the longest time between two iterations of this tick, and longestWork the most CPU time in one.
 	longestGap, longestWork time.Duration
+	// stoppedShare is the part of the last stopWindow in which a tick was overdue although the process was not runnable.
+	stoppedShare float64
 }
 
 func (m *loadMeter) observeIteration(now time.Time, readCPUTime func() time.Duration) {
@@ -46,7 +50,12 @@ func (m *loadMeter) observeIteration(now time.Time, readCPUTime func() time.Dura
 
 // endTick takes the duration of the tick, and the time for which the process waited for a core in it.
 func (m *loadMeter) endTick(elapsed, runQueueWait time.Duration) {
-	tickShare := min(float64(m.cpuTime-m.tickCPUTime+runQueueWait)/float64(elapsed), 1)
+	runnableTime := m.cpuTime - m.tickCPUTime + runQueueWait
+	if !m.sampledAt.IsZero() { // Without a sensor, all work would count as a stop.
+		stoppedShare := float64(max(elapsed-TickInterval-runnableTime, 0)) / float64(elapsed)
+		m.stoppedShare += (stoppedShare - m.stoppedShare) * float64(min(elapsed, loadWindow)) / float64(stopWindow)
+	}
+	tickShare := min(float64(runnableTime)/float64(elapsed), 1)
 	m.runnableShare += (tickShare - m.runnableShare) * min(float64(elapsed)/float64(loadWindow), 1)
 	iteration := min(m.longestGap, m.longestWork+runQueueWait)
 	// The weight is full from three quarters of a core, because interrupts and steal time take the rest of a small machine.

@@ -35,6 +35,27 @@ func TestOnlyOwnWorkEarnsLoadAllowance(t *testing.T) {
 	}
 }
 
+func TestOnlyRepeatedStopsExceedMarginOfExternalDelay(t *testing.T) {
+	const iteration = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		count                           int
+		duration, cpuTime, runQueueWait time.Duration
+		isExcessive                     bool
+	}{
+		"idle":           {100, TickInterval, 0, 0, false},
+		"saturated":      {100, iteration, iteration, 0, false},
+		"shared cores":   {100, iteration, iteration / 5, iteration * 4 / 5, false},
+		"one pause":      {1, time.Minute, 0, 0, false},
+		"fifth of a CPU": {4, iteration, iteration / 5, 0, true},
+	} {
+		var m loadMeter
+		runIterations(&m, c.count, c.duration, c.cpuTime, c.runQueueWait)
+		if delay := time.Duration(m.stoppedShare * float64(fullStopDelay)); (delay > externalDelayMargin) != c.isExcessive {
+			t.Errorf("%s: the delay is %v, against a margin of %v", name, delay, externalDelayMargin)
+		}
+	}
+}
+
 func TestLoadAllowanceIsBoundedAndEndsWithLoad(t *testing.T) {
 	var m loadMeter
 	runIterations(&m, 10, 5*time.Second, 5*time.Second, 0)

@@ -18,6 +18,8 @@ type Sensors struct {
 	CountSegments func(peer layout.NodeID) (sentCount, lostCount uint64)
 	// IsUnreachable reports whether a peer's machine fails to acknowledge packets.
 	IsUnreachable func(peer layout.NodeID) bool
+	// MeasureQueueDelay returns for how long a message to peer would wait in the queues of the kernel and the network.
+	MeasureQueueDelay func(peer layout.NodeID) time.Duration
 	// IsRelayed reports whether messages to a peer pass through another node.
 	IsRelayed func(peer layout.NodeID) bool
 	// ReadCPUTime returns the CPU time that the process has used.

@@ -32,6 +32,8 @@ type Probe struct {
 	condition     Condition
 	isLeading     bool
 	leaderRank    uint8
+	// ExternalDelay is the latency that no load explains, or 0. Append and ReadProbe omit it, because it needs version.Second.
+	ExternalDelay time.Duration
 }
 
 // link is the state for one other member of a replica set.
@@ -47,6 +49,9 @@ type link struct {
 	unechoedTime time.Duration
 	loss         lossEstimate
 	outage       outage
+	// queueDelay is a decaying maximum of Sensors.MeasureQueueDelay, as of queueMeasuredAt.
+	queueDelay      time.Duration
+	queueMeasuredAt time.Time
 	// The next probe echoes echoTime, which arrived at echoArrival. It is the first that arrived since the previous
 	// probe, which has waited the longest, or else the latest.
 	echoTime    uint64
@@ -82,7 +87,7 @@ func (d *Detector) SendProbes(now time.Time) {
 func (d *Detector) sendProbe(now time.Time, member int, p Probe) {
 	l := &d.links[member]
 	p.incarnation, p.sendTime, p.localDelay = d.monitor.incarnation, d.monitor.readClock(now), d.getLocalDelay()+d.getAnnouncedLossLatency(member)
-	p.loadAllowance, p.leaderRank = d.monitor.load.allowance, d.leaderRank
+	p.loadAllowance, p.leaderRank, p.ExternalDelay = d.monitor.load.allowance, d.leaderRank, d.measureExternalDelay(now, member)
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}
