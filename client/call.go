@@ -78,6 +78,9 @@ func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
 	c.exchange.QueueDeadline = c.deadline
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		c.exchange.QueueDeadline = min(c.deadline, httpclient.Now()+time.Until(deadline))
+	}
 }
 
 func (c *call) startAttempt(target *node) {

@@ -100,6 +100,12 @@ const HandlerBytes = 896
 
 func (e *Exchange) getLoad() int64 { return int64(max(e.BatchSize, 1)) }
 
+// isOverdue reports whether a queued exchange has stalled, and has less than its Timeout left. If a long queue sent
+// those in order, the server would spend its capacity on answers that all come too late.
+func (e *Exchange) isOverdue(now time.Duration) bool {
+	return now-e.StartedAt >= StallThreshold && e.QueueDeadline != 0 && now+e.Timeout > e.QueueDeadline
+}
+
 func (e *Exchange) checkCancellation() error {
 	if e.Context == nil {
 		return nil

@@ -44,9 +44,9 @@ type http2Connection struct {
 	arrivals []*Exchange
 
 	mutex sync.Mutex
-	// queue has the exchanges that wait for a stream.
-	queue   []*Exchange
-	streams streamtable.Table[Exchange]
+	// queue has the exchanges that wait for a stream. Those in overdue get one only while queue is empty, newest first.
+	queue, overdue []*Exchange
+	streams        streamtable.Table[Exchange]
 	// blockedIDs are the streams whose bodies wait for flow control.
 	blockedIDs   []uint32
 	nextStreamID uint32
@@ -113,13 +113,15 @@ func (c *http2Connection) takeArrivals() {
 
 // removeQueued removes the queued exchanges that match.
 func (c *http2Connection) removeQueued(matches func(*Exchange) bool) {
-	c.queue = slices.DeleteFunc(c.queue, func(e *Exchange) bool {
+	remove := func(e *Exchange) bool {
 		isRemoved := matches(e)
 		if isRemoved {
 			c.load.Add(-e.getLoad())
 		}
 		return isRemoved
-	})
+	}
+	c.overdue = slices.DeleteFunc(c.overdue, remove)
+	c.queue = slices.DeleteFunc(c.queue, remove)
 }
 
 // removeStream returns nil if the stream has already ended.

@@ -126,30 +126,43 @@ func (c *http2Connection) startStreams(cancelled *failures) {
 	if c.isAtStreamLimit() {
 		return
 	}
+	now, count, firstID := Now(), 0, c.nextStreamID
+	hasRoom := func() bool { return !c.isAtStreamLimit() && c.nextStreamID <= maxStreamID }
 	prefetchRequests(c.queue[:min(int64(len(c.queue)), c.maxStreams.Load()-int64(c.streams.Len()))])
-	now, count := Now(), 0
-	for ; count < len(c.queue) && !c.isAtStreamLimit() && c.nextStreamID <= maxStreamID; count++ {
-		id, e := c.nextStreamID, c.queue[count]
-		if cancelled.add(e, e.checkCancellation()) {
-			c.load.Add(-e.getLoad())
-			continue
-		}
-		c.nextStreamID += 2
-		c.streams.Add(id, e)
-		e.sentAt, e.sendWindow, e.lastMarker = now, c.initialStreamWindow, c.markers.sent
-		c.writeHeaders(id, e)
-		if !c.writeBody(id, e) {
-			c.blockedIDs = append(c.blockedIDs, id)
+	for ; count < len(c.queue) && hasRoom(); count++ {
+		if e := c.queue[count]; e.isOverdue(now) {
+			c.overdue = append(c.overdue, e)
+		} else {
+			c.startStream(now, e, cancelled)
 		}
 	}
-	if count > 0 {
-		clear(c.queue[:count])
-		if count == len(c.queue) {
-			c.queue = c.queue[:0]
-		} else {
-			c.queue = c.queue[count:]
-		}
+	clear(c.queue[:count])
+	if count == len(c.queue) {
+		c.queue = c.queue[:0]
+	} else {
+		c.queue = c.queue[count:]
+	}
+	for last := len(c.overdue) - 1; last >= 0 && hasRoom(); last-- {
+		c.startStream(now, c.overdue[last], cancelled)
+		c.overdue[last], c.overdue = nil, c.overdue[:last]
+	}
+	if c.nextStreamID != firstID {
 		c.nextWriteAt.Store(int64(now + c.getWriteInterval()))
+	}
+}
+
+func (c *http2Connection) startStream(now time.Duration, e *Exchange, cancelled *failures) {
+	if cancelled.add(e, e.checkCancellation()) {
+		c.load.Add(-e.getLoad())
+		return
+	}
+	id := c.nextStreamID
+	c.nextStreamID += 2
+	c.streams.Add(id, e)
+	e.sentAt, e.sendWindow, e.lastMarker = now, c.initialStreamWindow, c.markers.sent
+	c.writeHeaders(id, e)
+	if !c.writeBody(id, e) {
+		c.blockedIDs = append(c.blockedIDs, id)
 	}
 }
 
