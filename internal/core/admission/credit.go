@@ -15,14 +15,22 @@ const (
 	// intakeRatio is the work that a flooded gateway decodes for each answered unit. The leader's queue still grows, and
 	// shows the overload within its three intervals.
 	intakeRatio = 3
+	// targetLatency is the work that an overloaded leader keeps. Less would shorten its rounds, whose fixed costs then lower its capacity.
+	targetLatency = serviceTime * 3 / 2
+	smallLimit    = minWindow * 3 / 2
 	// In one round trip, answers can halve the limit or double it.
 	minGain, maxGain = -0.5, 1
+	// maxRefusedGain applies for refusalMemory after a leader's 429. Each 429 has the gain -1, so this is also the number of
+	// requests that are decoded and forwarded in vain for each answered one.
+	maxRefusedGain = 1.0 / 32
+	refusalMemory  = overloadFactor * serviceTime
 )
 
 // Credit limits the unanswered work of one gateway. An overload elsewhere turns the limit on. It then follows the latency of
 // the answers, as the window of FAST TCP does, until the demand has stayed below it for overloadMemory.
 //
-// Latency alone never turns it on, because a stall, a distant leader and a contended row have that too.
+// Latency alone never turns it on, because a stall, a distant leader and a contended row have that too. Nor does the latency
+// of a request that a later one has overtaken count: it has waited for a row, and a lower limit would only leave the leader idle.
 type Credit struct {
 	pendingWork Work
 	// limit is 0, or applies from limitedAt until limitedUntil. Earlier requests do not change it.
@@ -34,6 +42,8 @@ type Credit struct {
 	isIneffective bool
 	// The next request is refused if it arrives before skipUntil.
 	skipUntil time.Time
+	// refusedAt is the time of a leader's last 429, and lastAnsweredStart the latest start of an answered request.
+	refusedAt, lastAnsweredStart time.Time
 	// intakeWork is what the answers allow beyond minFloodWork.
 	intakeWork Work
 	// answered has the time constant serviceTime, and is the first limit. A stall empties it, but not longAnswered.
@@ -78,7 +88,7 @@ func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered 
 		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
 	}
 	if c.isFeedback(now, age) {
-		c.adjustLimit(work, age, isAnswered)
+		c.adjustLimit(now, work, age, isAnswered)
 	}
 	if c.isBinding && !c.isIneffective && c.limit > 0 {
 		c.limitedUntil, c.isBinding = now.Add(overloadMemory), false
@@ -96,18 +106,28 @@ func (c *Credit) isFeedback(now time.Time, age time.Duration) bool {
 	return c.limit > 0 && age <= now.Sub(c.limitedAt)
 }
 
-func (c *Credit) adjustLimit(work Work, age time.Duration, isAnswered bool) {
-	// A small limit tolerates up to three times the latency, since a starved node is slow at any load.
-	target := float64(serviceTime) * min(max(overloadFactor*float64(minWindow)/float64(c.limit), 1), overloadFactor)
-	gain := min(max(target/float64(age+1)-1, minGain), maxGain)
-	if isAnswered {
-		c.isIneffective = age >= ClientTimeout
-	} else {
+func (c *Credit) adjustLimit(now time.Time, work Work, age time.Duration, isAnswered bool) {
+	latency, gain := min(age, now.Sub(c.lastAnsweredStart)), 0.0
+	switch isOvertaken := latency < age; {
+	case isAnswered:
+		c.lastAnsweredStart, c.isIneffective = now.Add(-latency), latency >= ClientTimeout
+		gain = c.getAnswerGain(now, latency)
+	case !isOvertaken:
 		gain = -1
 	}
 	if gain < 0 || 2*(c.pendingWork+work) >= c.limit { // A limit that is not used must not grow.
 		c.limit = min(max(c.limit+Work(gain*float64(work)), minCredit), maxPendingWork)
 	}
+}
+
+func (c *Credit) getAnswerGain(now time.Time, latency time.Duration) float64 {
+	// A small limit tolerates up to twice the latency, since a starved node is slow at any load.
+	target := float64(targetLatency) * min(max(float64(smallLimit)/float64(c.limit), 1), 2)
+	gain := max(target/float64(latency+1)-1, minGain)
+	if now.Sub(c.refusedAt) < refusalMemory {
+		return min(gain, maxRefusedGain+float64(minCredit)/float64(c.limit)) // The additive part equalizes the gateways' shares.
+	}
+	return min(gain, maxGain)
 }
 
 // Limit turns the limit on, or renews it. If it is new, the caller calls ExpireLimit until that returns zero.
@@ -120,6 +140,9 @@ func (c *Credit) Limit(now time.Time, isRefusal bool) (isNew bool) {
 		if isRefusal {
 			c.limit = max(c.limit, min(c.pendingWork, minWindow))
 		}
+	}
+	if isRefusal {
+		c.refusedAt = now
 	}
 	if isRefusal && c.pendingWork < minCredit { // The limit cannot restrain so small a demand, of which a leader may have a thousand.
 		c.skipUntil = now.Add(ClientTimeout)

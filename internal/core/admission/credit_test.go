@@ -76,7 +76,7 @@ func TestLimitSettlesAtTargetLatency(t *testing.T) {
 	for _, test := range []struct {
 		baseLatency, expectedLatency time.Duration
 		capacity                     Work
-	}{{10 * time.Millisecond, serviceTime, 8 << 20}, {2 * serviceTime, overloadFactor * serviceTime, 256 << 10}} {
+	}{{10 * time.Millisecond, targetLatency, 8 << 20}, {2 * serviceTime, overloadFactor * serviceTime, 256 << 10}} {
 		var credit Credit
 		latency := runSaturatedCredit(&credit, test.baseLatency, test.capacity)
 		if (latency-test.expectedLatency).Abs() > test.expectedLatency/10 || credit.limit == 0 {
@@ -104,5 +104,57 @@ func TestFirstLimitAfterShortStallAllowsMostOfUsualRate(t *testing.T) {
 	credit.Limit(now.Add(400*time.Millisecond), true)
 	if usualWork := workPerMillisecond * Work(serviceTime.Milliseconds()); credit.limit < usualWork/2 || credit.limit > usualWork {
 		t.Errorf("the limit is %d, expected 50 to 100%% of %d", credit.limit, usualWork)
+	}
+}
+
+// A third of the requests wait for contended stock, and the others show that the leader has room.
+func TestOvertakenRequestsDoNotLowerLimit(t *testing.T) {
+	const work, waitingWork = 128, 4 * minWindow
+	for _, isAnswered := range []bool{true, false} {
+		var credit Credit
+		now := time.Unix(1000, 0)
+		credit.Take(minWindow + waitingWork)
+		credit.Limit(now, true)
+		now = now.Add(time.Second)
+		for range waitingWork / work / 3 {
+			now = now.Add(100 * time.Microsecond)
+			credit.Return(now, 2*work, targetLatency, true)
+			credit.Return(now, work, ClientTimeout, isAnswered)
+		}
+		if credit.limit < minWindow || credit.isIneffective {
+			t.Errorf("with isAnswered %t, the limit is %d, expected at least %d; isIneffective is %t", isAnswered, credit.limit, minWindow, credit.isIneffective)
+		}
+	}
+}
+
+// Each of these limits is so small that its latency alone would double it in every round trip.
+func TestGatewaysOfOneLeaderForwardFewRequestsThatItSheds(t *testing.T) {
+	const work, capacityCount, roundCount = 128, 1500, 200
+	credits, now := make([]Credit, 6), time.Unix(1000, 0)
+	for i := range credits {
+		credits[i].Limit(now, true)
+	}
+	shedCount := 0
+	for range roundCount {
+		counts, totalCount := make([]int, len(credits)), 0
+		for i := range credits {
+			for ; !credits[i].IsExhausted(0); counts[i]++ {
+				credits[i].Take(work)
+				totalCount++
+			}
+		}
+		now = now.Add(serviceTime)
+		for i, count := range counts {
+			answeredCount := min(count, count*capacityCount/totalCount)
+			for index := range count {
+				if credits[i].Return(now, work, serviceTime, index < answeredCount); index >= answeredCount {
+					credits[i].Limit(now, true)
+					shedCount++
+				}
+			}
+		}
+	}
+	if maxCount := capacityCount * roundCount / 8; shedCount > maxCount {
+		t.Errorf("the leader shed %d requests, expected at most %d", shedCount, maxCount)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	demandTimeConstant = 2 * ClientTimeout
 	// minSurgePercent of the usual demand takes a threefold overload as long as overloadIntervalCount intervals.
 	minSurgePercent = 125
+	// maxReboundDuration is how long a queue can still reach new peaks because of a short stall.
+	maxReboundDuration = ClientTimeout * 3 / 2
 	// On starved nodes the window alone holds more than a client's timeout of work, and a queue would form too late. So
 	// steepIntervalCount intervals suffice if the arrivals are minSteepPercent of the completions, and started work counts too.
 	steepIntervalCount, minSteepPercent = 2, 125
@@ -29,8 +31,8 @@ const (
 // so a stall of any length is a single interval.
 //
 // Near capacity the queue also grows after a stall, while the node reads its sockets and its window reopens. So the demand
-// must have risen too. If the capacity falls instead, the clients' retries raise it, or requests expire in the queue
-// (journal/bugs/overload/stall-at-peak-became-overload.md).
+// must have risen too (journal/bugs/overload/stall-at-peak-became-overload.md), unless the growth outlasts
+// maxReboundDuration, as it does when the capacity has fallen.
 type overloadDetector struct {
 	intervalStart              time.Time
 	arrivedWork, completedWork Work
@@ -44,6 +46,7 @@ type overloadDetector struct {
 	// completions interrupt growingCount in a slight overload, but a draining backlog reaches no new peak.
 	peakCount int
 	peakWork  Work
+	shortAt   time.Time
 	// startedWork and hasLatencyRisen are set before observe, or else zero. Completions follow a rise of the demand only
 	// after one latency, so behind a slow link the started work grows steeply too, but at a constant latency.
 	startedWork     Work
@@ -107,7 +110,7 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	}
 	isPeak := queuedWork > d.peakWork
 	if queuedWork <= minWindow {
-		d.peakCount, d.peakWork = 0, 0
+		d.peakCount, d.peakWork, d.shortAt = 0, 0, now
 	} else if isPeak {
 		d.peakCount, d.peakWork = d.peakCount+1, queuedWork
 	}
@@ -140,9 +143,10 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 		}
 	}
 	isSurge := 100*d.demand.get() > minSurgePercent*d.usualDemand
+	isLasting := isPeak && now.Sub(d.shortAt) >= maxReboundDuration && !d.isDraining(now)
 	isGrowing := (d.growingCount >= overloadIntervalCount || isPeak && d.peakCount >= overloadIntervalCount) && expectedWait > overloadFactor*queueTime
 	isSteep := d.steepCount >= steepIntervalCount && expectedLatency > overloadFactor*queueTime
-	if (isGrowing || isSteep) && isSurge && !now.Before(d.retriesEndAt) {
+	if (isSurge && (isGrowing || isSteep) || isLasting && isGrowing) && !now.Before(d.retriesEndAt) {
 		d.markOverloaded(now)
 	}
 	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0

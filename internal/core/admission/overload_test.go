@@ -82,3 +82,13 @@ func TestSteepGrowthOfStartedWorkIsOverloadWithoutQueue(t *testing.T) {
 		t.Errorf("a started work of %d is no overload", d.startedWork)
 	}
 }
+
+func TestCapacityBelowSteadyDemandIsOverloadWithinOneSecond(t *testing.T) {
+	m := newBusyLeaderModel()
+	for range time.Second / modelInterval {
+		if m.runInterval(100, 70) {
+			return
+		}
+	}
+	t.Errorf("a queue of %d is no overload", m.queuedWork)
+}

@@ -15,9 +15,9 @@ const (
 	maxQueuedWork Work = 16 << 20
 	// maxStepWork is about a millisecond.
 	maxStepWork = minWindow / 2
-	// A request that has waited for maxTimelyWait starts only while no later one waits. Its client is about to give up,
-	// and serving such requests in order would make all that follow them as late.
-	maxTimelyWait = ClientTimeout - 2*serviceTime
+	// A request whose wait and expected service exceed maxTimelyLatency starts only while no later one waits. Its client is
+	// about to give up, and serving such requests in order would make all that follow them as late.
+	maxTimelyLatency = ClientTimeout - serviceTime
 	// maxPause follows one bulk request or large page.
 	maxPause = ClientTimeout
 	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s.
@@ -43,7 +43,7 @@ type lane[T any] struct {
 	// completed has the time constant of the lane's latency under overload.
 	completed   recentWork
 	pausedUntil time.Time
-	// overdue has the requests that have waited for maxTimelyWait, and timely the later ones.
+	// overdue has the requests that would miss maxTimelyLatency, and timely the later ones.
 	overdue, timely fifo[queuedItem[T]]
 	queuedWork      Work
 	// shortAt is when queuedWork was last at most minWindow.
@@ -141,7 +141,8 @@ func (l *lane[T]) advance(now time.Time, kind laneKind, largePageAt time.Time) {
 	l.window.isOverloaded, l.window.hasReads = l.detector.isOverloaded(now) || l.detector.steepCount > 0, kind == readLane
 	l.completed.advance(now, times.queueTime*3/2)
 	l.completed.add(completedWork)
-	for kind != bulkLane && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > maxTimelyWait {
+	timelyWait := max(maxTimelyLatency-max(l.window.latency.latest, serviceTime), serviceTime)
+	for kind != bulkLane && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > timelyWait {
 		l.overdue.push(l.timely.pop())
 	}
 }

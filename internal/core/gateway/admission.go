@@ -68,8 +68,8 @@ func (g *Gateway) takeCredit(p *pendingCall) {
 }
 
 func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
-	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.startedAt, code != schema.Overloaded && code != schema.Unavailable
-	if isAnswered && age < admission.ClientTimeout && p.isShopperWrite() {
+	age, isAnswered := g.now-p.startedAt, code != schema.Overloaded && code != schema.Unavailable
+	if isAnswered && cmp.Or(p.livenessCheckedAt, g.now)-p.startedAt < admission.ClientTimeout && p.isShopperWrite() {
 		g.groups[p.group].timelyAt = g.now
 	}
 	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
