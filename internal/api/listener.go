@@ -85,6 +85,9 @@ func (l *listener) acceptConnections() {
 				_ = socket.Close()
 			} else {
 				l.addConnection(socket, config)
+				if config != nil && needsSlowHandshakes(l.server.workers, controller.backlog < maxBacklog) {
+					time.Sleep(stormHandshakeInterval)
+				}
 			}
 		case !isIdle:
 			l.refusedCount.Add(1)

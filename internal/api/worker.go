@@ -19,6 +19,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -75,6 +76,7 @@ type worker struct {
 	sweepAt        time.Time
 	date           string
 	dateSecond     int64
+	writeDelay     writeDelay
 	loopLimits
 
 	// The remaining fields are for other threads too.
@@ -131,6 +133,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	if !now.Before(w.sweepAt) {
 		w.sweepConnections(now)
 		w.sampleLoad(now, w.loop.GetBusyTime())
+		w.writeDelay.sampleDelay(now)
 	}
 	if w.shedCount > 0 {
 		w.metrics.ObserveShedCheckouts(w.server.checkoutMetrics, w.shedCount)
@@ -200,6 +203,9 @@ func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	}
 	e.reportStoppedGroups()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
+	if _, isHTTP1 := r.stream.(*http1.Session); isHTTP1 && e.route.class == write && len(e.Calls) > 0 {
+		w.writeDelay.observeWrite(now.Sub(r.startedAt), e.Calls[0].Response.Code == schema.OK, e.IsCancelled.Load())
+	}
 	if w.server.recorder.IsActive() {
 		r.recordCheckouts(w.server.recorder)
 	}
