@@ -80,3 +80,35 @@ Clients without keep-alive still get 4,000 plain or 1,200 TLS connections per se
 One run each, at a load average of about 60. From 10 s after the last pause on, all checkouts were timely: at a plain node, at a TLS node, and through the proxy with RSA 2048 at 6,000/s.
 The plain node needed 1, 1 and 3 s after its three pauses, the TLS node 1 s, and the proxy recovered during each pause.
 At a load average of 130, with other work on its cores, the proxy alternated between timely and late periods with either rule. The old rule's run had 62%, and two runs of the new one missed 95% already before the pause, so they decide nothing.
+
+## Handshakes yield to queued writes
+
+The two misses above were measured again, and the proxy at 15,000/s. The machine was shared with other builds and tests.
+
+**Ten nodes on 4 cores, TLS, 15,000/s, all paused.** They completed 4,000 to 7,000 handshakes/s, which took 40% of their CPU time. That left about 13,000 commits/s, so the backlog grew, and the established connections timed out too.
+About 2,000 connections would have carried the load. Handshakes yielded only to their own process's Loop, and here the contention is between processes. In four of ten runs the same feedback began without any fault, after a hiccup of 100 to 200 ms.
+
+A node now starts one handshake per 10 ms while its HTTP/1.1 writes take 100 ms longer than their recent minimum, and clients time out. Each condition excludes a case in which more connections help:
+distant zones or a slow disk (the minimum), one group's outage (only answered writes count), patient clients without keep-alive (timeouts), and thousands of HTTP/2 storefronts that move (only HTTP/1.1 counts).
+
+| Build | Seconds to recovery, by run | Runs whose generator lagged by over 500 ms, which decide nothing |
+|---|---|---|
+| Before | 5, 3, over 6, over 6 | Over 9, over 6, over 6 |
+| Only a short accept queue counts as timeouts | 3 | Over 6, over 6 |
+| **Cancelled writes count too** | 3, 2 | Over 6 |
+
+Only the last two runs of the first row alternated with the last row. The second row did not end the storms that began without a fault, since the accept queue stayed short by itself.
+
+**One node on 2 cores, TLS, 1 KB of metadata, 11,000/s.** After a pause and a burst it needed 3 and 2 s before, and 4 and 3 s with the second row's rule: no gain, and one run each. Its handshakes already yield, at 300/s.
+It commits 15,000 to 20,000/s, and the 30,000 attempts in progress drain at the surplus or expire after their six attempts, which last 3 s. That rate is 58% of the capacity, so only a cheaper checkout helps.
+
+**The proxy at 15,000/s**, with the nodes on 4 cores:
+
+| Clients | Proxy's cores; in use | Generator's cores | Leader paused | All paused | Burst |
+|---|---|--:|--:|--:|--:|
+| Plain | 7; 3.9 | 7 | 0 | 2 | 1 |
+| TLS, RSA 2048 | 7; 4.4 | 7 | 1 | 3 | 2 |
+| The same | 6; 4.2 | 4 | 1 | Never | Never |
+
+The last row, and a run in which two generators shared their cores with tests, say nothing about the proxy's recovery: the generator's iterations took over 500 ms, so its own connects timed out.
+In both runs with seven cores, 1 to 10% of a second's checkouts were late near the end of the ramp, when a burst of new connections filled the proxy's cores.
