@@ -28,6 +28,9 @@ func computeScore(condition liveness.Condition, preference placement.Preference,
 	return (int(condition)*int(placement.PreferenceCount)+int(preference))*layout.ReplicaCount + rank
 }
 
+// removeRank returns the score of the first rank with the same condition and preference.
+func removeRank(score int) int { return score - score%layout.ReplicaCount }
+
 func (g *raftGroup) getCondition(member int) liveness.Condition {
 	return g.set.GetCondition(g.getSetMember(member))
 }

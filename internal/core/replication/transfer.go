@@ -16,6 +16,10 @@ const successorTicks = 20
 // plannedSuccessorTicks replaces it while the groups are spread, when the leader's queues grow with every tick.
 const plannedSuccessorTicks = 4
 
+// From minCoordinatorsToIgnoreRank order groups on, a better rank alone moves no inventory group. All its checkouts would wait
+// while the successor makes a handshake with each coordinator (journal/decisions/performance/leaders-at-zone-failure.md).
+const minCoordinatorsToIgnoreRank = 24
+
 // transfer is a leader's state for moving its group to the member with the best score.
 type transfer struct {
 	// successorID has been the best member for successorAge ticks.
@@ -50,7 +54,11 @@ func (g *raftGroup) selectSuccessor(isAllowed func(member int) bool) (successorI
 
 func (g *raftGroup) isBetterLeader(member int) bool {
 	canSucceed := g.set.CanSucceed(g.getSetMember(member)) || g.getPreference(member) == placement.Planned
-	return canSucceed && g.getScore(member) < g.getScore(g.self)
+	score, ownScore := g.getScore(member), g.getScore(g.self)
+	if g.Kind == layout.Inventory && len(g.host.Layout.ListGroups(layout.Order)) >= minCoordinatorsToIgnoreRank {
+		score, ownScore = removeRank(score), removeRank(ownScore)
+	}
+	return canSucceed && score < ownScore
 }
 
 func (g *raftGroup) tickTransfer(status raft.BasicStatus) {

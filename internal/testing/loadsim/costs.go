@@ -9,6 +9,8 @@ type Costs struct {
 	WakeUp, Iteration time.Duration
 	// SocketKiB is paid by both ends, and includes TLS.
 	SocketWrite, SocketRead, SocketKiB time.Duration
+	// Handshake is paid by a process for its first message to each peer.
+	Handshake time.Duration
 	// Message is paid for each message or event that an actor receives, and RPC for each request or response in it.
 	Message, RPC time.Duration
 	// Request covers parsing and answering an HTTP request. Refusal replaces it for a 429 before the body is parsed.

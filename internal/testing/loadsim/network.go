@@ -83,6 +83,7 @@ func (p *process) queueForPeer(m message.Message) {
 	if c == nil {
 		c = &connection{process: p, peer: p.cluster.machines[m.To.Node], retransmitAt: never}
 		p.connections[m.To.Node] = c
+		p.charge(p.costs.Handshake)
 	}
 	if c.output.size == 0 {
 		c.output.size = writeOverheadBytes

@@ -40,7 +40,14 @@ Followers count what exceeds 60 ms and the successor's backoff as evidence, also
 | A stopped process | The share of 0.5 s in which a tick was overdue without CPU time or a wait for a core | 1 to 4 s in 4 seeds, with 80% stopped and cores four times slower | 7.5 s in one, and not within 8 s in 3 |
 
 The link's queue was 100 to 300 ms only for the first 0.75 s. The leader then committed almost nothing, and its link was empty, so a slower rule would never see it.
-On a real kernel, a token bucket of 16 Mbit/s gave 100 ms after 0.2 to 0.6 s of overload, and a receiver that read nothing for a second gave 6 ms. Whole clusters of real processes were not measured.
+On a real kernel, a token bucket of 16 Mbit/s gave 100 ms after 0.2 to 0.6 s of overload, and a receiver that read nothing for a second gave 6 ms.
+
+Ten real nodes on two cores of a shared machine at 36,000/s, with `fault slow` at the order leader, one run each. The builds differ in other changes too.
+
+| Fault | Before | After |
+|---|---|---|
+| `--bandwidth 16` | Replaced after 5.3 s; 117,634 checkouts failed at their timeout of 4 s | Replaced after 0.4 s; none failed, and the longest wait was 1.5 s |
+| `--cpu 20` | Replaced within 1 s; 1.4 s | The same |
 
 **Failed.** The queue's current delay is a sawtooth that a probe samples at its lowest, and three followers must suspect at once: 3 of 24 seeds took over 1.5 s.
 With a maximum that decays at half the speed of time one did, and at a quarter none. The price is that one queue of about 120 ms on three links replaces a saturated leader.
