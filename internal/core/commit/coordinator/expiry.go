@@ -38,8 +38,8 @@ const (
 	minExpiryRate, lateExpiryRate = 2000, 200_000
 	// maxExpiryCredit is the unused time that the pacing makes up for. It spans a long round.
 	maxExpiryCredit = 12 * time.Millisecond
-	// expiryInterval lets a steady stream of expiries share its reads.
-	expiryInterval      = 10 * time.Millisecond
+	// expiryInterval lets a steady stream of expiries share its reads, each of which seeks in every buffer and file again.
+	expiryInterval      = 40 * time.Millisecond
 	expiryRetryInterval = 250 * time.Millisecond
 	// Damaged rows are read again after a tenth of the damage's age, and at least every maxDamageRetryInterval.
 	maxDamageRetryInterval = time.Minute
@@ -209,7 +209,7 @@ func (l *leader) readExpiries(start holds.Position, endTime int64, advance func(
 	}
 	clear(e.endedSinceRead)
 	var page expiryPage
-	l.StartRead(func(reader state.Reader) { page = readExpiryPage(l.table.NewView(reader), start, endTime) }, func(isComplete bool) {
+	l.StartRead(func(reader state.Reader) { page.read(l.table.NewView(reader), start, endTime) }, func(isComplete bool) {
 		if e.isReading = false; !isComplete {
 			e.readAt = l.now.Add(expiryRetryInterval)
 			return

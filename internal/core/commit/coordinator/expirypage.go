@@ -26,35 +26,46 @@ type expiryPage struct {
 	next holds.Position
 	// isDamaged means that it may have skipped active holds, whose rows are unreadable.
 	hasRows, isDamaged bool
+
+	// unread has the holds that the scan has found active, and that are not in releases yet. size is that of releases.
+	unread                   []holds.Position
+	size                     int
+	isScanned, isScanDamaged bool
 }
 
-func readExpiryPage(view orders.View, start holds.Position, endTime int64) expiryPage {
-	page, rowCount := expiryPage{firstActiveTime: noExpiry, next: holds.Position{ExpiresAt: noExpiry}}, 0
-	var positions []holds.Position
-	page.isDamaged = !state.SkipDamage(view.Reader).ScanIntact(state.Holds, start.AppendKey(nil), func(key, value []byte) bool {
+// read fills the zero value. If the store abandons it, as it does with most pages of a sale, its repetition continues the work.
+func (p *expiryPage) read(view orders.View, start holds.Position, endTime int64) {
+	if !p.isScanned {
+		*p = scanExpiryPage(view.Reader, start, endTime)
+	}
+	p.readReleases(view)
+}
+
+// scanExpiryPage returns a page without releases.
+func scanExpiryPage(reader state.Reader, start holds.Position, endTime int64) expiryPage {
+	page, rowCount := expiryPage{firstActiveTime: noExpiry, next: holds.Position{ExpiresAt: noExpiry}, isScanned: true}, 0
+	page.isScanDamaged = !state.SkipDamage(reader).ScanIntact(state.Holds, start.AppendKey(nil), func(key, value []byte) bool {
 		position := holds.ParseKey(key)
-		if position.ExpiresAt >= endTime || len(positions) == expiryPageSize || rowCount == maxExpiryScanCount {
+		if position.ExpiresAt >= endTime || len(page.unread) == expiryPageSize || rowCount == maxExpiryScanCount {
 			page.next = position
 			return false
 		}
 		if rowCount++; holds.IsActive(value) {
-			positions = append(positions, position)
+			page.unread = append(page.unread, position)
 		}
 		return true
 	})
-	page.hasRows = rowCount > 0
-	page.readReleases(view, positions)
+	page.hasRows, page.isDamaged, page.releases = rowCount > 0, page.isScanDamaged, make([][]byte, 0, len(page.unread))
 	return page
 }
 
-// readReleases takes the holds that the scan has found active.
-func (p *expiryPage) readReleases(view orders.View, positions []holds.Position) {
+func (p *expiryPage) readReleases(view orders.View) {
 	var request schema.Request
-	var position holds.Position
 	// The releases share the memory of buffer while it has room.
-	buffer, size, mayBeStale := make([]byte, 0, typicalReleaseSize*len(positions)), 0, p.isDamaged
+	buffer := make([]byte, 0, typicalReleaseSize*len(p.unread))
 	readRelease := func() {
-		if mayBeStale && holds.GetState(view.Reader, position).Status != schema.HoldActive { // This read fails if a damaged block can have its end.
+		position := p.unread[0]
+		if p.isScanDamaged && holds.GetState(view.Reader, position).Status != schema.HoldActive { // This read fails if a damaged block can have its end.
 			return
 		}
 		record, _ := schema.DecodeRecord(view.GetHoldRecord(position.ID)) // Both were decoded before they were stored.
@@ -64,14 +75,12 @@ func (p *expiryPage) readReleases(view orders.View, positions []holds.Position) 
 		buffer = release.Append(buffer[len(buffer):])
 		_, customer, _ := schema.PeekKey(buffer) // The next read invalidates hold.Customer.
 		holds.ProbeCustomer(view.Reader, customer)
-		p.releases, size = append(p.releases, slices.Clip(buffer)), size+len(buffer)
+		p.releases, p.size = append(p.releases, slices.Clip(buffer)), p.size+len(buffer)
 		p.firstActiveTime = min(p.firstActiveTime, position.ExpiresAt)
 	}
-	p.releases = make([][]byte, 0, len(positions))
-	skipper := state.SkipDamage(view.Reader)
-	for _, position = range positions {
-		if size >= maxExpiryPageBytes {
-			p.next = position
+	for skipper := state.SkipDamage(view.Reader); len(p.unread) > 0; p.unread = p.unread[1:] {
+		if p.size >= maxExpiryPageBytes {
+			p.next = p.unread[0]
 			return
 		}
 		p.isDamaged = !skipper.ReadIfIntact(readRelease) || p.isDamaged
