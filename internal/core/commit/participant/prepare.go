@@ -47,8 +47,8 @@ func (p *Participant) addPeriod(vote *commit.Vote, r *escrow.Reservation) {
 	}
 }
 
-// tryReserve reserves all changes of a prepare or none, and fills vote. previous is the queue that it has just left, or nil.
-func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *prepareQueue) {
+// tryReserve reserves all changes of a prepare or none, and fills vote. previous is the wait that it has just ended, or nil.
+func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *queuedPrepare) {
 	r := p.openReservation(prepare)
 	vote.Sequence, vote.Verdict = prepare.Sequence, commit.Contended
 	if p.mayVote() {
@@ -56,7 +56,7 @@ func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, 
 		p.addPeriod(vote, r)
 	}
 	if change := p.findBlockedChange(pending, prepare, vote, previous); change != nil {
-		vote.IsStalled = p.enqueuePrepare(coordinator, pending, prepare, change).isStalled
+		vote.IsStalled = p.enqueuePrepare(coordinator, pending, prepare, change, previous).isStalled
 		r.IsAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.Detail
 	}
 	if r.IsAccepted {

@@ -18,14 +18,13 @@ import (
 // A debit that a SKU's reservations leave undecided waits in that SKU's queue, without reserving anything. No later
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
 // A purchase with commit.Prepare.HasPriority counts as older than all others.
-// When a credit is the oldest, all queued credits are reserved together. coordinator/scheduler/queueing.go shows why reservations end.
+// When a credit is the oldest, all queued credits are reserved together; expiries.go has the exception.
+// coordinator/scheduler/queueing.go shows why reservations end.
 
 const (
 	maxDrainTime = 10 * time.Second
 	// drainGenerationCount covers the pending credits, the debits that take their units, and variation.
 	drainGenerationCount = 3
-	// maxDebitDelay is how long expiries may keep a queue from draining. journal/bugs/commit/expiries-starved-declines.md has the trade-off.
-	maxDebitDelay = 700 * time.Millisecond
 	// A debit expires after expiryFactor stall timeouts. Those of a failed coordinator would otherwise take all later stock.
 	expiryFactor = 3
 	// firstOrdinaryRank is above every serial.
@@ -44,8 +43,30 @@ type prepareQueue struct {
 	drainTime time.Duration
 	// undrainedSince is the time from which debits have waited without a break, or the zero time.
 	undrainedSince time.Time
-	// hasMultiRowCredits means that a credit with a timeout has come from a transaction with other rows.
-	hasMultiRowCredits bool
+	expiries       waitingExpiries
+	debits         debitRange
+}
+
+// debitRange covers at least the debits of a queue. Its zero value covers none.
+type debitRange struct {
+	minAmount, maxAmount int64
+	firstQueuedAt        time.Time
+}
+
+func (r *debitRange) add(queued *queuedPrepare) {
+	if queued.IsDebit() {
+		r.minAmount, r.maxAmount = min(cmp.Or(r.minAmount, queued.Amount), queued.Amount), max(r.maxAmount, queued.Amount)
+		r.firstQueuedAt = message.GetEarlier(r.firstQueuedAt, queued.queuedAt)
+	}
+}
+
+// mustAllWait is true for most of a queue's life, and visits no prepare but the first. row may be nil.
+func (q *prepareQueue) mustAllWait(now time.Time, row *escrow.Row) bool {
+	if row == nil || q.isStalled || q.undrainedSince.IsZero() || len(q.prepares) == 0 || q.prepares[0].hasLeft() || !q.prepares[0].IsDebit() {
+		return false
+	}
+	lowest, highest := row.GetBounds()
+	return lowest < q.debits.minAmount && q.debits.maxAmount <= highest && now.Sub(q.debits.firstQueuedAt) < expiryFactor*q.getStallTimeout()
 }
 
 // getStallTimeout returns the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the
@@ -71,13 +92,29 @@ func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *es
 type queuedPrepare struct {
 	// pending is nil once the prepare has left the queue.
 	pending     *pendingPrepare
+	queue       *prepareQueue
 	rank        uint64
 	coordinator layout.GroupID
 	// queuedAt is when it entered its first queue.
 	queuedAt time.Time
 	// timeout is that of commit.Prepare.QueueTimeout, or 0.
 	timeout time.Duration
+	// isOverdue is set by markOverdueDebits. It is never cleared, so no prepares can move between two queues forever.
+	isOverdue bool
+	// hasMoved means that it has come from another queue.
+	hasMoved bool
 	escrow.Effect
+}
+
+func (q *queuedPrepare) hasLeft() bool { return q.pending == nil }
+
+// mayTake reports whether q is a debit that has a claim to some of freeQuantity.
+func (q *queuedPrepare) mayTake(freeQuantity int64) bool {
+	return !q.hasLeft() && q.IsDebit() && !q.isOverdue && q.Amount <= freeQuantity
+}
+
+func (d *decodedPrepare) isExpiry() bool {
+	return d.QueueTimeout > 0 && d.Changes[0].Kind != commit.Purchase
 }
 
 func (q *queuedPrepare) hasPriority() bool { return q.rank < firstOrdinaryRank }
@@ -97,7 +134,7 @@ func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
 		freeQuantity = p.getFreeQuantity(q, p.findRow(q.sku))
 	}
 	for i := 0; i < len(q.prepares) && q.prepares[i].rank < rank; i++ {
-		if queued := q.prepares[i]; queued.pending != nil && queued.IsDebit() && queued.Amount <= freeQuantity {
+		if q.prepares[i].mayTake(freeQuantity) {
 			return true
 		}
 	}
@@ -105,9 +142,9 @@ func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
 }
 
 // findBlockedChange returns the change for which a prepare with vote must wait, or nil.
-func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *prepareQueue) *commit.Change {
+func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *queuedPrepare) *commit.Change {
 	isShort := p.traits.IsShared && vote.Verdict == commit.Contended && vote.IsShortage
-	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0 || previous != nil && prepare.QueueTimeout > 0 && prepare.Changes[0].Kind != commit.Purchase) {
+	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
 		return nil
 	}
 	for i := range prepare.Changes {
@@ -116,15 +153,23 @@ func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decode
 			if bytes.Equal(change.Name, vote.Detail) {
 				return change
 			}
-		} else if q := p.leader.queuesBySKU[string(change.Name)]; q != nil && q != previous && change.Kind != commit.WriteOff && p.isBlockedBy(q, getRank(pending, prepare)) {
+			continue
+		}
+		switch q := p.leader.queuesBySKU[string(change.Name)]; {
+		case q == nil || previous != nil && q == previous.queue || change.Kind == commit.WriteOff:
+		case prepare.isExpiry():
+			if p.isExpiryBlockedBy(q, pending, prepare, previous) {
+				return change
+			}
+		case p.isBlockedBy(q, getRank(pending, prepare)):
 			return change
 		}
 	}
 	return nil
 }
 
-// enqueuePrepare keeps the seniority of a prepare that comes from another SKU's queue.
-func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, change *commit.Change) *prepareQueue {
+// enqueuePrepare keeps the seniority of a prepare that comes from another SKU's queue, where it was previous.
+func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, change *commit.Change, previous *queuedPrepare) *prepareQueue {
 	q := p.leader.queuesBySKU[string(change.Name)]
 	if q == nil {
 		q = &prepareQueue{sku: change.Name}
@@ -133,10 +178,18 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 		}
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
-	pending.queued = &queuedPrepare{pending, getRank(pending, prepare), coordinator, p.now, time.Duration(prepare.QueueTimeout) * time.Millisecond, getEffect(change)}
-	if prepare.QueueTimeout > 0 && !pending.queued.IsDebit() && (prepare.HasPriority || len(prepare.Changes) > 1) {
-		q.hasMultiRowCredits = true
+	pending.queued = &queuedPrepare{
+		pending: pending, queue: q, rank: getRank(pending, prepare), coordinator: coordinator, queuedAt: p.now,
+		timeout: time.Duration(prepare.QueueTimeout) * time.Millisecond, Effect: getEffect(change),
 	}
+	if previous != nil {
+		pending.queued.queuedAt, pending.queued.isOverdue, pending.queued.hasMoved = previous.queuedAt, previous.isOverdue, true
+	}
+	if prepare.isExpiry() {
+		q.expiries.add(pending.queued, prepare.HasPriority)
+		return q
+	}
+	q.debits.add(pending.queued)
 	index, _ := slices.BinarySearchFunc(q.prepares, pending.queued.rank, func(queued *queuedPrepare, rank uint64) int { return cmp.Compare(queued.rank, rank) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
 	return q
@@ -153,14 +206,17 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 		for _, q := range l.queues {
 			hasChanged = p.advanceQueue(now, q) || hasChanged
 		}
+		hasChanged = hasChanged || p.advanceExpiries(now)
 	}
 	l.queues = slices.DeleteFunc(l.queues, func(q *prepareQueue) bool {
-		if len(q.prepares) == 0 {
+		isEmpty := len(q.prepares) == 0 && len(q.expiries.prepares) == 0
+		if isEmpty {
 			delete(l.queuesBySKU, string(q.sku))
-		} else if !q.isStalled {
-			wakeAt = message.GetEarlier(message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout())), q.getCreditDeadline())
+		} else if len(q.prepares) > 0 && !q.isStalled {
+			wakeAt = message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout()))
 		}
-		return len(q.prepares) == 0
+		wakeAt = message.GetEarlier(wakeAt, q.getExpiryDeadline(now))
+		return isEmpty
 	})
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
 		if view := l.streams[coordinator]; view != nil && len(view.dequeuedVotes) > 0 {
@@ -179,23 +235,29 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	}
 	wasStalled := q.isStalled
 	q.isStalled = row != nil && now.Sub(q.heldSince) >= q.getStallTimeout()
-	hasChanged = p.expireOverdueDebits(now, q, row)
+	if q.mustAllWait(now, row) {
+		return false
+	}
+	p.markOverdueDebits(now, q, row)
+	q.debits = debitRange{}
 	isBehindDebit := false
-	for _, queued := range q.prepares {
-		switch {
-		case queued.pending == nil || !queued.IsDebit():
-		case now.Sub(queued.queuedAt) >= max(expiryFactor*q.getStallTimeout(), queued.timeout):
-			p.dequeuePrepare(q, queued, true)
-			hasChanged = true
-		case row != nil && mustDebitWait(row, queued.Amount, isBehindDebit):
-			isBehindDebit = !q.isStalled
-		default:
-			p.dequeuePrepare(q, queued, false)
-			row, hasChanged = p.findRow(q.sku), true
+	for _, isOverdue := range [...]bool{false, true} {
+		for _, queued := range q.prepares {
+			switch {
+			case queued.hasLeft() || !queued.IsDebit() || queued.isOverdue != isOverdue:
+			case now.Sub(queued.queuedAt) >= max(expiryFactor*q.getStallTimeout(), queued.timeout):
+				p.dequeuePrepare(queued, true)
+				hasChanged = true
+			case row != nil && mustDebitWait(row, queued.Amount, isBehindDebit):
+				isBehindDebit = !q.isStalled
+				q.debits.add(queued)
+			default:
+				p.dequeuePrepare(queued, false)
+				row, hasChanged = p.findRow(q.sku), true
+			}
 		}
 	}
-	hasLeft := func(queued *queuedPrepare) bool { return queued.pending == nil }
-	if q.prepares = slices.DeleteFunc(q.prepares, hasLeft); q.isStalled && !wasStalled {
+	if q.prepares = slices.DeleteFunc(q.prepares, (*queuedPrepare).hasLeft); q.isStalled && !wasStalled {
 		p.reportStall(q)
 	}
 	if !isBehindDebit {
@@ -203,11 +265,10 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	} else if q.undrainedSince.IsZero() {
 		q.undrainedSince = now
 	}
-	mayReserveAll, deadline := len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit), q.getCreditDeadline()
-	if mayReserveAll || !deadline.IsZero() && !now.Before(deadline) {
+	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
 		for _, queued := range q.prepares {
-			if !queued.IsDebit() && (mayReserveAll || queued.timeout > 0) {
-				p.dequeuePrepare(q, queued, false)
+			if !queued.IsDebit() {
+				p.dequeuePrepare(queued, false)
 				hasChanged = true
 			}
 		}
@@ -225,14 +286,11 @@ func (p *Participant) reportStall(q *prepareQueue) {
 	}
 }
 
-// expireOverdueDebits keeps free units from the debits whose coordinators may already have aborted them, if later ones with the
+// markOverdueDebits keeps free units from the debits whose coordinators may already have aborted them, if later ones with the
 // same priority can take all those units. In a queue that is as long as the coordinators' timeout, each unit would otherwise
-// pass from one aborted attempt to the next, for as long as prepares arrive.
-func (p *Participant) expireOverdueDebits(now time.Time, q *prepareQueue, row *escrow.Row) (hasChanged bool) {
+// pass from one aborted attempt to the next, for as long as prepares arrive. They stay behind all others, since most then get a No without a retry.
+func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *escrow.Row) {
 	freeQuantity := p.getFreeQuantity(q, row)
-	isTaker := func(queued *queuedPrepare) bool {
-		return queued.pending != nil && queued.IsDebit() && queued.Amount <= freeQuantity
-	}
 	var laterQuantity int64
 	for i := len(q.prepares) - 1; i >= 0 && freeQuantity > 0; i-- {
 		queued := q.prepares[i]
@@ -240,15 +298,13 @@ func (p *Participant) expireOverdueDebits(now time.Time, q *prepareQueue, row *e
 			laterQuantity = 0
 		}
 		switch {
-		case !isTaker(queued):
+		case !queued.mayTake(freeQuantity):
 		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, q.getStallTimeout()):
-			p.dequeuePrepare(q, queued, true)
-			hasChanged = true
+			queued.isOverdue = true
 		default:
 			laterQuantity = min(laterQuantity+queued.Amount, freeQuantity)
 		}
 	}
-	return hasChanged
 }
 
 // getFreeQuantity returns the stock that no reservation can take. row is nil if the SKU has no reservation.
@@ -259,21 +315,6 @@ func (p *Participant) getFreeQuantity(q *prepareQueue, row *escrow.Row) int64 {
 	}
 	lowest, _ := row.GetBounds()
 	return lowest
-}
-
-// getCreditDeadline returns when the first credit's timeout ends, or the zero time. All credits with a timeout are then
-// reserved together, which leaves the debits a time without credits. On slow links that time is too short for a No, so
-// there is no deadline after maxDebitDelay. A credit with other rows always needs one, since it delays their queues too.
-func (q *prepareQueue) getCreditDeadline() (deadline time.Time) {
-	for _, queued := range q.prepares {
-		if queued.pending != nil && queued.timeout > 0 && !queued.IsDebit() {
-			deadline = message.GetEarlier(deadline, queued.queuedAt.Add(queued.timeout))
-		}
-	}
-	if !q.hasMultiRowCredits && !q.undrainedSince.IsZero() && deadline.Sub(q.undrainedSince) >= maxDebitDelay {
-		return time.Time{}
-	}
-	return deadline
 }
 
 // mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.
@@ -289,7 +330,7 @@ func mustDebitWait(row *escrow.Row, amount int64, isBehindDebit bool) bool {
 }
 
 // dequeuePrepare votes again, or moves the prepare to the queue of another SKU. An expired prepare is Contended.
-func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isExpired bool) {
+func (p *Participant) dequeuePrepare(queued *queuedPrepare, isExpired bool) {
 	pending := queued.pending
 	queued.pending, pending.queued = nil, nil
 	if pending.id.Term != p.prepares.peekSource(queued.coordinator).term {
@@ -298,10 +339,9 @@ func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isE
 	vote := commit.Vote{Sequence: pending.id.Sequence, Verdict: commit.Contended}
 	if !isExpired {
 		p.prepares.serial++ // The reads that already wait do not wait for this reservation.
-		p.tryReserve(&vote, queued.coordinator, pending, p.mustDecode(pending), q)
+		p.tryReserve(&vote, queued.coordinator, pending, p.mustDecode(pending), queued)
 	}
 	if vote.Verdict == commit.Queued {
-		pending.queued.queuedAt = queued.queuedAt
 		return
 	}
 	if pending.reservation != nil {

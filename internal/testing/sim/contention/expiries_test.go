@@ -63,6 +63,12 @@ func TestContinuousExpiriesLeaveNoHoldWithoutOutcome(t *testing.T) {
 	})
 }
 
+func TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome(t *testing.T) {
+	runHoldLoad(t, 2, 40*time.Millisecond, func(result holdLoadResult) {
+		sim.RequireEqual("the number of holds without an outcome", result.unansweredCount, 0)
+	})
+}
+
 func TestHoldsOfOneSoldOutSKUExpireOnTime(t *testing.T) {
 	runHoldLoad(t, 1, 20*time.Millisecond, func(result holdLoadResult) {
 		sim.RequireEqual("the number of holds without an outcome", result.unansweredCount, 0)
@@ -77,7 +83,7 @@ func TestSellOutOverSlowLinksDelaysExpiriesAsExpected(t *testing.T) {
 }
 
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
-	runHoldLoad(t, 2, 60*time.Millisecond, func(result holdLoadResult) {
+	runHoldLoad(t, 2, 90*time.Millisecond, func(result holdLoadResult) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
 	})
 }

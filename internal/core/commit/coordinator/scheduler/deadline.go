@@ -17,6 +17,8 @@ const (
 	MaxCopyLifetime = time.Second
 	// resendGracePeriod is how long after a deadline the next copy may arrive.
 	resendGracePeriod = 2 * time.Second
+	// scanPausePerTransaction is about 100 times the cost of a visit, so that a backlog does not add to the load.
+	scanPausePerTransaction = 10 * time.Microsecond
 	// maxComparedWaiterCount keeps a key with very many duplicates from costing quadratic time. A resent request beyond it
 	// is answered twice, and its gateway ignores the second answer.
 	maxComparedWaiterCount = 64
@@ -93,10 +95,16 @@ func (s *Scheduler) expireIfAbandoned(now time.Time, t *Transaction) bool {
 
 // expireTransactions visits every one, because resends leave their deadlines in no order.
 func (s *Scheduler) expireTransactions(now time.Time) {
+	if now.Before(s.expiryScanAt) {
+		return
+	}
+	visitCount := len(s.suspended)
 	s.suspended = slices.DeleteFunc(s.suspended, func(t *Transaction) bool { return t.state != Suspended || s.expireIfAbandoned(now, t) })
 	for _, stream := range s.attempts.ListStreams() {
 		if queue, hasParked := s.parked[stream]; hasParked {
+			visitCount += len(queue)
 			s.parked[stream] = slices.DeleteFunc(queue, func(t *Transaction) bool { return s.expireIfAbandoned(now, t) })
 		}
 	}
+	s.expiryScanAt = now.Add(time.Duration(visitCount) * scanPausePerTransaction)
 }

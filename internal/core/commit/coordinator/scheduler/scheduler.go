@@ -56,6 +56,8 @@ type Scheduler struct {
 	parked                                         map[*twophase.Stream][]*Transaction
 	// retryAt is when StartRetries next visits backingOff.
 	retryAt time.Time
+	// expiryScanAt is when expireTransactions next visits suspended and parked.
+	expiryScanAt time.Time
 
 	// exclusive and searching have the transactions that block all others with their owner's hash.
 	exclusive, searching hashmap.Map[Transaction]
