@@ -86,7 +86,7 @@ At a load average of 130, with other work on its cores, the proxy alternated bet
 The two misses above were measured again, and the proxy at 15,000/s. The machine was shared with other builds and tests.
 
 **Ten nodes on 4 cores, TLS, 15,000/s, all paused.** They completed 4,000 to 7,000 handshakes/s, which took 40% of their CPU time. That left about 13,000 commits/s, so the backlog grew, and the established connections timed out too.
-About 2,000 connections would have carried the load. Handshakes yielded only to their own process's Loop, and here the contention is between processes. In four of ten runs the same feedback began without any fault, after a hiccup of 100 to 200 ms.
+About 2,000 connections would have carried the load. Handshakes yielded only to their own process's Loop, and here the contention is between processes. In 7 of 13 runs of all builds the same feedback began before the pause, in some of them beside a lagging generator.
 
 A node now starts one handshake per 10 ms while its HTTP/1.1 writes take 100 ms longer than their recent minimum, and clients time out. Each condition excludes a case in which more connections help:
 distant zones or a slow disk (the minimum), one group's outage (only answered writes count), patient clients without keep-alive (timeouts), and thousands of HTTP/2 storefronts that move (only HTTP/1.1 counts).
@@ -97,7 +97,7 @@ distant zones or a slow disk (the minimum), one group's outage (only answered wr
 | Only a short accept queue counts as timeouts | 3 | Over 6, over 6 |
 | **Cancelled writes count too** | 3, 2 | Over 6 |
 
-Only the last two runs of the first row alternated with the last row. The second row did not end the storms that began without a fault, since the accept queue stayed short by itself.
+Only the last two runs of the first row alternated with the last row. The second row did not end the storms that began without a fault, presumably because no connection waited long in the accept queue.
 
 **One node on 2 cores, TLS, 1 KB of metadata, 11,000/s.** After a pause and a burst it needed 3 and 2 s before, and 4 and 3 s with the second row's rule: no gain, and one run each. Its handshakes already yield, at 300/s.
 It commits 15,000 to 20,000/s, and the 30,000 attempts in progress drain at the surplus or expire after their six attempts, which last 3 s. That rate is 58% of the capacity, so only a cheaper checkout helps.

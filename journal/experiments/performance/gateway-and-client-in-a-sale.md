@@ -27,7 +27,7 @@ It makes the same decisions at the same times. A queue per flow would skip the w
 | HTTP/1.1 had no test for silence, so a stranded call waited 500 ms | `GET /healthz` on a spare connection after 40 ms without a response. Calls move after 240 ms. |
 | A paused node's kernel accepts connections, so it took its share of the pool while the others needed more | No dial while that ping is unanswered. The other nodes answer it, and get their connections during the election. |
 | The four nodes of a zone are found silent one by one. A call could spend both moves on them and then wait for its timeout, over HTTP/2 too. | A node with an overdue ping is the last choice. |
-| At the pool's limit, a returned node got a tenth of the calls but few connections. Calls waited 8 s there. | Unrouted calls go to the shortest queue per connection. |
+| At the pool's limit, a returned node got a tenth of the calls but few connections. With a saturated generator, the p99 was 8 s after the return. | Unrouted calls go to the shortest queue per connection. |
 | Idle connections were closed under the host's mutex, and each close waits for its reader | A goroutine closes them. |
 
 These were measured only together, against the same nodes on five cores, at 11,000/s over HTTP/1.1 with 2,640 connections, which is the sale's share of 12,000 at 50,000/s:
