@@ -12,7 +12,7 @@ const (
 	// minResidentPercent of a huge page must be resident, because a collapse also makes the rest resident.
 	minResidentPercent = 90
 	// maxCollapseTime bounds the work of one call. A page takes 0.4 ms, or up to 10 if the host has yet to back its target.
-	maxCollapseTime = 50 * time.Millisecond
+	maxCollapseTime = 15 * time.Millisecond
 )
 
 // HeapCollapser moves the Go heap to huge pages after it has grown (journal/decisions/performance/heap-huge-pages.md).

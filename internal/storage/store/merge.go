@@ -26,6 +26,9 @@ const (
 
 	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs half of the time.
 	mergeSpeedup = 2
+	// indexMergeSpeedup is lower, because indexes are most of what merges write, and the merges of all sizes, groups and
+	// replicas overlap (journal/experiments/performance/written-bytes.md).
+	indexMergeSpeedup = 1.25
 	// probedMergeSpeedup is higher, because lookups probe all inputs until the end. Only one replica has that burst.
 	probedMergeSpeedup = 8
 	// minTaskRate is in rows per second. All replicas merge at about the same time, so a rate far above that of the
@@ -150,12 +153,7 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 	for _, f := range inputs {
 		span.lastIndex, span.newestIndex = f.lastIndex, max(span.newestIndex, f.newestIndex)
 	}
-	speedup := float64(mergeSpeedup)
-	if t.isProbed(table) {
-		speedup = probedMergeSpeedup
-	}
-	getRate := func() float64 { return max(minTaskRate, speedup*float64(t.writeRates[table].Load())) }
-	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
+	err = t.directory.background.RunTask(t.ctx, func() float64 { return t.getMergeRate(table) }, func(task *background.Task) error {
 		output, err = t.mergeFiles(table, span, listTables(inputs), task)
 		return err
 	})
@@ -163,6 +161,17 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 		output.loadFilter(inputs)
 	}
 	return output, err
+}
+
+// getMergeRate returns rows per second. A new leader's running merges also speed up.
+func (t *tree) getMergeRate(table state.Table) float64 {
+	speedup := float64(mergeSpeedup)
+	if t.isProbed(table) {
+		speedup = probedMergeSpeedup
+	} else if table.GetKind() == state.IndexKind {
+		speedup = indexMergeSpeedup
+	}
+	return max(minTaskRate, speedup*float64(t.writeRates[table].Load()))
 }
 
 func listTables(files []*file) (tables []*sstable.File) {

@@ -57,3 +57,16 @@ func TestLargeRecordFilesOfOneSpanAreMergedOnlyIfTheyShareRows(t *testing.T) {
 		t.Fatalf("selected %d files, expected the 2 with key k", len(inputs))
 	}
 }
+
+func TestIndexMergesAreSmoothUnlessTheyAreProbed(t *testing.T) {
+	const writeRate = 100_000
+	var files tree
+	files.writeRates[state.KeyIndex].Store(writeRate)
+	if rate := files.getMergeRate(state.KeyIndex); rate <= writeRate || rate > 1.3*writeRate {
+		t.Errorf("a follower merges %g rows per second, expected a little over the %d that it writes", rate, writeRate)
+	}
+	files.isReadOften[state.KeyIndex].Store(true)
+	if rate := files.getMergeRate(state.KeyIndex); rate != probedMergeSpeedup*writeRate {
+		t.Errorf("a leader merges %g rows per second, expected %d", rate, probedMergeSpeedup*writeRate)
+	}
+}
