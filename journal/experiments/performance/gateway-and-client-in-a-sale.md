@@ -48,6 +48,7 @@ With a core per node and the new client, on builds that have different shares of
 |--:|--:|--:|--:|
 | 26,000 | 629 | 137 to 590 | 58 to 95 |
 | 40,000 | 1,145 | 231 to 1,065, and no error | 65 to 100 |
+| 42,000, with expiries reserved in one batch | 745 | 182 to 557, and a clean audit | 63 to 100 |
 
 The nodes are busy. A cart is 2.3 requests, and each costs a node one `recv`, one `send` and a share of an `epoll_pwait2`, which is the least that HTTP/1.1 allows.
 At 10,000 requests/s per node, `perf` shows 16% of a core in `send` (with the peers' writes), 4% in `recv` and 3% in `epoll`, but only 7% in the API and the gateway. That is about 20 µs of the kernel per request, or 40% of each core at 50,000 carts/s.
