@@ -31,9 +31,9 @@ func (b *InputBacklog) ShedRead(now, arrivedAt time.Time, size int, lateSince *t
 		*lateSince = time.Time{}
 		return false
 	case lateSince.IsZero():
-		*lateSince = now
+		// The backlog of a pause is gone within half of its length, or within MaxLateDuration.
+		*lateSince = now.Add(max(min(now.Sub(arrivedAt), MaxStallDuration)/2-MaxLateDuration, 0))
 	}
-	// The backlog of a pause is gone within MaxLateDuration.
 	return b.IsOverloaded(now) || now.Sub(*lateSince) >= MaxLateDuration && b.countLate(now) > maxBurstCount
 }
 

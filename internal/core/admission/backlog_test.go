@@ -56,3 +56,17 @@ func TestInputBacklogServesBurstsHoweverLate(t *testing.T) {
 		t.Errorf("a read after more than %d late requests is not shed", maxBurstCount)
 	}
 }
+
+func TestInputBacklogOfPauseMayTakeHalfOfItsLength(t *testing.T) {
+	const pause = 2 * time.Second
+	var backlog InputBacklog
+	var lateSince time.Time
+	resumedAt := time.Unix(1000, 0)
+	for elapsed := time.Duration(0); elapsed <= pause/2; elapsed += serviceTime {
+		now := resumedAt.Add(elapsed)
+		if isShed := backlog.ShedRead(now, resumedAt.Add(-pause), minBacklogBytes, &lateSince); isShed != (elapsed == pause/2) {
+			t.Errorf("ShedRead is %t at %v after the pause", isShed, elapsed)
+		}
+		backlog.ObserveLateStarts(now, maxBurstCount)
+	}
+}

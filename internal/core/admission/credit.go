@@ -18,6 +18,8 @@ const (
 	// targetLatency is the work that an overloaded leader keeps. Less would shorten its rounds, whose fixed costs then lower its capacity.
 	targetLatency = serviceTime * 3 / 2
 	smallLimit    = minWindow * 3 / 2
+	// A request has waited for a row if one that started minRowWait later has been answered. Paths and groups differ by less.
+	minRowWait = 2 * targetLatency
 	// In one round trip, answers can halve the limit or double it.
 	minGain, maxGain = -0.5, 1
 	// maxRefusedGain applies for refusalMemory after a leader's 429. Each 429 has the gain -1, so this is also the number of
@@ -29,8 +31,8 @@ const (
 // Credit limits the unanswered work of one gateway. An overload elsewhere turns the limit on. It then follows the latency of
 // the answers, as the window of FAST TCP does, until the demand has stayed below it for overloadMemory.
 //
-// Latency alone never turns it on, because a stall, a distant leader and a contended row have that too. Nor does the latency
-// of a request that a later one has overtaken count: it has waited for a row, and a lower limit would only leave the leader idle.
+// Latency alone never turns it on, because a stall, a distant leader and a contended row have that too. Nor does a request
+// that has waited for a row change it, since a lower limit would only leave the leader idle.
 type Credit struct {
 	pendingWork Work
 	// limit is 0, or applies from limitedAt until limitedUntil. Earlier requests do not change it.
@@ -101,22 +103,29 @@ func (c *Credit) advanceAnswered(now time.Time) {
 	c.longAnswered.advance(now, demandTimeConstant)
 }
 
+// getUsualWork returns what was answered per serviceTime during the last demandTimeConstant.
+func (c *Credit) getUsualWork(now time.Time) Work {
+	c.advanceAnswered(now)
+	return c.longAnswered.get() / Work(demandTimeConstant/serviceTime)
+}
+
 // isFeedback reports whether a request of that age was sent under the current limit.
 func (c *Credit) isFeedback(now time.Time, age time.Duration) bool {
 	return c.limit > 0 && age <= now.Sub(c.limitedAt)
 }
 
 func (c *Credit) adjustLimit(now time.Time, work Work, age time.Duration, isAnswered bool) {
-	latency, gain := min(age, now.Sub(c.lastAnsweredStart)), 0.0
-	switch isOvertaken := latency < age; {
-	case isAnswered:
-		c.lastAnsweredStart, c.isIneffective = now.Add(-latency), latency >= ClientTimeout
-		gain = c.getAnswerGain(now, latency)
-	case !isOvertaken:
-		gain = -1
+	latestAge, gain := now.Sub(c.lastAnsweredStart), -1.0
+	if age-minRowWait > latestAge {
+		return
+	}
+	if isAnswered {
+		c.lastAnsweredStart, c.isIneffective = now.Add(-min(age, latestAge)), age >= ClientTimeout
+		gain = c.getAnswerGain(now, age)
 	}
 	if gain < 0 || 2*(c.pendingWork+work) >= c.limit { // A limit that is not used must not grow.
-		c.limit = min(max(c.limit+Work(gain*float64(work)), minCredit), maxPendingWork)
+		// After a mass drop, the requests that wait for rows would otherwise fill the rest of the limit.
+		c.limit = min(max(c.limit+Work(gain*float64(work)), minCredit, min(c.limit, c.getUsualWork(now)/2)), maxPendingWork)
 	}
 }
 
@@ -134,8 +143,7 @@ func (c *Credit) getAnswerGain(now time.Time, latency time.Duration) float64 {
 // isRefusal means that a leader has shed a request, and so has room for the pending ones.
 func (c *Credit) Limit(now time.Time, isRefusal bool) (isNew bool) {
 	if isNew = c.limit == 0; isNew {
-		c.advanceAnswered(now)
-		usualWork := c.longAnswered.get() / Work(demandTimeConstant/serviceTime)
+		usualWork := c.getUsualWork(now)
 		c.limit, c.limitedAt, c.isIneffective = max(c.answered.get(), usualWork, minCredit), now, false
 		if isRefusal {
 			c.limit = max(c.limit, min(c.pendingWork, minWindow))

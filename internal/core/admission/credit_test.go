@@ -158,3 +158,37 @@ func TestGatewaysOfOneLeaderForwardFewRequestsThatItSheds(t *testing.T) {
 		t.Errorf("the leader shed %d requests, expected at most %d", shedCount, maxCount)
 	}
 }
+
+// Replays and the calls to an idle group are answered early, however long the others wait.
+func TestFastAnswersDoNotHideLatencyOfOthers(t *testing.T) {
+	const work = 128
+	var credit Credit
+	now := time.Unix(1000, 0)
+	credit.Take(8 * minWindow)
+	credit.Limit(now, true)
+	credit.limit, now = 4*minWindow, now.Add(time.Second)
+	for range 100 {
+		credit.Return(now, work, 20*time.Millisecond, true)
+		credit.Return(now, 9*work, 2*targetLatency, true)
+	}
+	if credit.limit >= 4*minWindow {
+		t.Errorf("the limit is %d, expected less than %d", credit.limit, 4*minWindow)
+	}
+}
+
+func TestMassDropLeavesLimitForHalfOfUsualRate(t *testing.T) {
+	const workPerMillisecond = 10 << 10
+	var credit Credit
+	now := time.Unix(1000, 0)
+	for range 5000 {
+		now = now.Add(time.Millisecond)
+		credit.Take(workPerMillisecond)
+		credit.Return(now, workPerMillisecond, time.Millisecond, true)
+	}
+	credit.Limit(now, true)
+	credit.Take(credit.limit)
+	credit.Return(now, credit.limit, 0, false)
+	if expected := workPerMillisecond * Work(serviceTime.Milliseconds()) * 45 / 100; credit.limit < expected {
+		t.Errorf("the limit is %d, expected at least %d", credit.limit, expected)
+	}
+}

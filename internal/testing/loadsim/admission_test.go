@@ -113,6 +113,21 @@ func TestStallOfTwoSecondsAtStandardRateShedsNothing(t *testing.T) {
 	}
 }
 
+// These nodes have a third of the usual speed. They need more than admission.MaxLateDuration to read their sockets.
+func TestPauseOfSlowNodesShedsNothing(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed})
+	c.SetConditions(Conditions{Slowdown: 3}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
+	c.SetLoad(Load{Rate: standardRate, MaxAttemptCount: 6, HasRetryBudget: true})
+	c.Run(2 * time.Second)
+	c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(config.RoleOrder)...)
+	c.Run(2 * time.Second)
+	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
+	backlog, later := c.Run(1500*time.Millisecond).Summarize(), c.Run(500*time.Millisecond).Summarize()
+	expectSummary(t, "1.5 s after the pause", later, later.ShedCount == 0 && later.CommitRate >= 0.9*standardRate)
+	expectSummary(t, "the backlog", backlog, backlog.ShedCount == 0)
+}
+
 func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
 	t.Parallel()
 	c := Start(Options{Seed: *seed, CoreCount: 16, AccountCount: 50_000})

@@ -150,18 +150,3 @@ func TestSlowedSuccessorDelaysCheckoutsAsExpected(t *testing.T) {
 	wait := measureWait(1 / (1 - systemShare - stealShare))
 	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v with a slowed successor, expected at most %v", wait, maxWait)
 }
-
-// These nodes have a third of the usual speed. TestStallOfTwoSecondsAtStandardRateShedsNothing is the control.
-func TestPauseOfSlowNodesShedsCheckoutsAsExpected(t *testing.T) {
-	t.Parallel()
-	c := Start(Options{Seed: *seed})
-	c.SetConditions(Conditions{Slowdown: 3}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
-	c.SetLoad(Load{Rate: standardRate, MaxAttemptCount: 6, HasRetryBudget: true})
-	c.Run(2 * time.Second)
-	c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(config.RoleOrder)...)
-	c.Run(2 * time.Second)
-	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
-	backlog, later := c.Run(1500*time.Millisecond).Summarize(), c.Run(500*time.Millisecond).Summarize()
-	expectSummary(t, "1.5 s after the pause", later, later.ShedCount == 0 && later.CommitRate >= 0.9*standardRate)
-	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the service is normal 1.5 s after the pause"), backlog.ShedCount > 0, "after the pause: %v", backlog)
-}
