@@ -52,6 +52,8 @@ type process struct {
 	// connections is by peer, and written has those with output in the current iteration.
 	connections map[layout.NodeID]*connection
 	written     []*connection
+	// handshakeCount connections are new. Their cost waits for the write, since messages are also queued while no thread runs.
+	handshakeCount int
 	// unacknowledgedSince has the arrival of the first packet from each peer after the last write to it.
 	unacknowledgedSince map[layout.NodeID]time.Duration
 	// syncEnd is when the last write of the log is durable.

@@ -83,7 +83,7 @@ func (p *process) queueForPeer(m message.Message) {
 	if c == nil {
 		c = &connection{process: p, peer: p.cluster.machines[m.To.Node], retransmitAt: never}
 		p.connections[m.To.Node] = c
-		p.charge(p.costs.Handshake)
+		p.handshakeCount++
 	}
 	if c.output.size == 0 {
 		c.output.size = writeOverheadBytes
@@ -97,6 +97,9 @@ func (p *process) queueForPeer(m message.Message) {
 }
 
 func (p *process) writePeerSockets() {
+	for ; p.handshakeCount > 0; p.handshakeCount-- {
+		p.charge(p.costs.Handshake)
+	}
 	for _, c := range p.written {
 		output := c.output
 		delete(p.unacknowledgedSince, c.peer.ID)
