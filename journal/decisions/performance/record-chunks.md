@@ -23,6 +23,12 @@ A lookup in an index block now skips the lower hashes without storing them, and 
 
 `BenchmarkSeekRecord`, which includes the read and the checksum: 5.2 to 2.2-2.6 µs, and 19.6 to 14.2 bytes per charge with the index.
 
+In single profiles of a sale at 32,000 carts/s, reading and decoding blocks fell from 7.2 to 3.3% of the order leaders' time, on tmpfs, and took 3.2% in a later run on a disk.
+With [the huge pages](heap-huge-pages.md), all their lookups and scans fell from 14.8% to between 7 and 11% in three runs.
+
+**What stands in the way.** Two thirds of a block's cost are now its system call and checksum, about 5 µs with cold caches. Checkpoints still take 4 to 6%: 30% of that is S2, 16% system calls, and no other function has over 5%.
+With buffers of a quarter of the size, which gives the files of 120,000 carts/s, lookups and scans took 12% and merges 1.9%.
+
 ## Not built
 
 | Idea | Why not |
