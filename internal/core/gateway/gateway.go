@@ -59,7 +59,7 @@ func (p *pendingCall) isShopperWrite() bool {
 // groupState is what the gateway knows about one group.
 type groupState struct {
 	flows        [admission.PriorityCount]flow
-	relay        relayRoute
+	relay        *relayRoute
 	pendingCount int
 	// answeredAt is also set by a call to an idle group.
 	answeredAt instant
@@ -364,9 +364,11 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	}
 	g.trimCompleted()
 	g.requester.Flush()
-	g.responder.Flush(now)
 	g.answerProbedQueries()
 	g.waitSender.Flush()
+	if g.round.latency < minRelayHoldLatency {
+		g.flushRelayTraffic(now)
+	}
 	g.publishedCount.Store(int64(g.pendingCount))
 	if limitEnd := g.expireLimits(); g.countCalls() == 0 {
 		return limitEnd

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -12,13 +13,19 @@ import (
 )
 
 // A message costs a leader ten times as much as a checkout in it. When it hears from too many gateways, it asks them to
-// send through its followers, which have idle time and combine their requests.
+// send through its followers, which have idle time and combine their requests. A gateway uses one relay for all groups of a
+// replica set, whose requests then share packets.
 
 // relayDuration is how long a gateway follows one such request.
 const relayDuration = 2 * time.Second
 
-// relayRoute is how a gateway uses the followers of one group.
+// minRelayCount leaves a live relay after the loss of a zone.
+const minRelayCount = 3
+
+// relayRoute is how a gateway uses the followers of one replica set.
 type relayRoute struct {
+	// groups are those of the set that are active.
+	groups             []layout.GroupID
 	until, abandonedAt instant
 	// failureCount selects the follower, so the gateway stays with the first that answers in time.
 	failureCount int
@@ -33,12 +40,43 @@ func (r *relayRoute) abandon(now, sentAt instant) {
 }
 
 func (g *Gateway) selectDestination(p *pendingCall) message.Address {
-	leader, route, group := g.tracker.GetLeader(p.group), &g.groups[p.group].relay, &g.layout.Groups[p.group]
+	leader, route, group := g.tracker.GetLeader(p.group), g.groups[p.group].relay, &g.layout.Groups[p.group]
 	if g.now >= route.until || p.isResent || p.priority == admission.Urgent || p.priority == admission.Bulk || group.FindMember(g.self) >= 0 {
 		return leader
 	}
-	distance := 1 + (int(g.self)+route.failureCount)%(layout.ReplicaCount-1)
-	return message.Address{Node: group.Members[(group.FindMember(leader.Node)+distance)%layout.ReplicaCount], Port: message.GatewayPort}
+	return message.Address{Node: g.selectRelay(route, group, leader.Node), Port: message.GatewayPort}
+}
+
+// selectRelay spares the leaders of the set's other groups, unless that leaves fewer than minRelayCount members.
+func (g *Gateway) selectRelay(route *relayRoute, group *layout.Group, leader layout.NodeID) layout.NodeID {
+	members := group.GetReplicaSet()
+	relays := members[:]
+	for _, id := range route.groups {
+		relays = removeNode(relays, g.GetLeader(id))
+	}
+	if len(relays) < minRelayCount {
+		members = group.GetReplicaSet()
+		relays = removeNode(members[:], leader)
+	}
+	return relays[(int(g.self)+route.failureCount)%len(relays)]
+}
+
+func removeNode(nodes []layout.NodeID, node layout.NodeID) []layout.NodeID {
+	return slices.DeleteFunc(nodes, func(other layout.NodeID) bool { return other == node })
+}
+
+// assignRelayRoutes gives the groups of each replica set a new, shared route.
+func assignRelayRoutes(l *layout.Layout, groups []*groupState) {
+	routes := map[[layout.ReplicaCount]layout.NodeID]*relayRoute{}
+	for id := range l.Groups {
+		set := l.Groups[id].GetReplicaSet()
+		if routes[set] == nil {
+			routes[set] = new(relayRoute)
+		}
+		if groups[id].relay = routes[set]; l.Groups[id].State == layout.ActiveGroup {
+			routes[set].groups = append(routes[set].groups, layout.GroupID(id))
+		}
+	}
 }
 
 // startRelayedCalls gives each request its own Submission, so that a slow one does not delay the answers of the others.
@@ -72,6 +110,7 @@ func (r *relayedCall) respond() {
 		response.Code = schema.Expired
 	}
 	r.gateway.responder.Respond(r.caller, response)
+	r.gateway.round.hasRelayTraffic = true
 	r.callArray[0] = Call{}
 	r.gateway.freeRelayedCalls.Put(r)
 }

@@ -25,6 +25,7 @@ func (g *Gateway) setLayout(next *layout.Layout) {
 	for id := range next.Groups {
 		groups[id].isRetired = next.Groups[id].State >= layout.RetiredGroup
 	}
+	assignRelayRoutes(next, groups)
 	g.groups = groups
 	g.sharedGroups.Store(&groups)
 	for id, p := range g.listPending() {

@@ -20,13 +20,20 @@ const (
 	latencyDecayRounds = 64
 )
 
+// From minRelayHoldLatency on, the responses, wait queries and wait replies of relayed calls wait for a round too. That saves
+// a fifth of a large cluster's packets, but adds about 4 ms (journal/decisions/performance/relay-packets.md).
+const minRelayHoldLatency = 50 * time.Millisecond
+
 var _ message.Batcher = (*Gateway)(nil)
 
 // round holds the calls for other nodes until the next round starts.
 type round struct {
 	requester *rpc.Requester
-	recorder  *trace.Recorder
-	port      message.Port
+	// waitSender is for calls that pass a relay. hasRelayTraffic means that it or Gateway.responder has messages.
+	waitSender      *rpc.WaitSender
+	hasRelayTraffic bool
+	recorder        *trace.Recorder
+	port            message.Port
 	// number is that of the last round, of which awaitedCount calls are unanswered. heldCount calls are in the next.
 	number                  uint64
 	awaitedCount, heldCount int
@@ -36,7 +43,7 @@ type round struct {
 }
 
 func newRound(outbox message.Outbox, random *rand.Rand) round {
-	return round{requester: rpc.NewRequester(outbox, random), recorder: outbox.Recorder, port: outbox.Self.Port}
+	return round{requester: rpc.NewRequester(outbox, random), waitSender: rpc.NewWaitSender(outbox), recorder: outbox.Recorder, port: outbox.Self.Port}
 }
 
 // selectRequester returns the Requester for the next copy of a call.
@@ -58,6 +65,26 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 	return r.requester
 }
 
+// selectWaitSender returns the WaitSender for a message about a call, which can be nil.
+func (g *Gateway) selectWaitSender(p *pendingCall) *rpc.WaitSender {
+	if p == nil || !p.isRelayed && p.submission.origin == nil {
+		return g.waitSender
+	}
+	g.round.hasRelayTraffic = true
+	return g.round.waitSender
+}
+
+// flushRelayTraffic reports whether there was any.
+func (g *Gateway) flushRelayTraffic(now time.Time) bool {
+	if !g.round.hasRelayTraffic {
+		return false
+	}
+	g.round.hasRelayTraffic = false
+	g.responder.Flush(now)
+	g.round.waitSender.Flush()
+	return true
+}
+
 func (r *round) removeCall(p *pendingCall) {
 	if p.roundNumber == r.number && r.number > 0 {
 		r.awaitedCount--
@@ -67,8 +94,9 @@ func (r *round) removeCall(p *pendingCall) {
 // StartRound implements message.Batcher.
 func (g *Gateway) StartRound(now time.Time) bool {
 	r := &g.round
+	hasSent := g.flushRelayTraffic(now)
 	if r.heldCount == 0 {
-		return false
+		return hasSent
 	}
 	r.number++
 	r.recorder.Record(trace.Event{Kind: trace.GatewayRoundStarted, Peer: uint16(r.port), Number: r.number})

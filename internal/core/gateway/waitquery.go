@@ -38,7 +38,7 @@ type probedQuery struct {
 func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 	p := g.findPending(query.RequestID)
 	if p != nil && p.submission.origin != nil {
-		g.waitSender.SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
+		g.selectWaitSender(p).SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
 		return
 	}
 	if p != nil && p.submission.ProbeClient != nil {
@@ -58,7 +58,7 @@ func (g *Gateway) sendWaitReply(query rpc.WaitQuery, p *pendingCall) {
 		f := g.getFlow(p)
 		p.livenessCheckedAt, f.lastCheckedStart = g.now, max(f.lastCheckedStart, p.startedAt)
 	}
-	g.waitSender.SendReply(query, isWaiting)
+	g.selectWaitSender(p).SendReply(query, isWaiting)
 }
 
 func (g *Gateway) answerProbedQueries() {
