@@ -78,6 +78,8 @@ type node struct {
 	stores     map[layout.GroupID]*hostedStore
 	log        monitoredLog
 	storeError atomic.Pointer[error]
+	// getSnapshotThrottle creates it at the first snapshot.
+	getSnapshotThrottle func() *snapshotThrottle
 
 	apiReloads, peerReloads reloadRequests
 	// terminations keeps a SIGINT or SIGTERM for replaceProcess.
@@ -94,7 +96,7 @@ type node struct {
 // It returns an error when it learns that another machine runs this node. A node whose groups change restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}, apiReloads: make(reloadRequests), peerReloads: make(reloadRequests)}
-	n.terminations = notifyTerminations(ctx)
+	n.terminations, n.getSnapshotThrottle = notifyTerminations(ctx), sync.OnceValue(n.newSnapshotThrottle)
 	defer signal.Stop(n.terminations)
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
 	apiReloader, peerReloader := newReloader(apiReloadProblem, n.apiReloads), newReloader(peerReloadProblem, n.peerReloads)

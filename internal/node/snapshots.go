@@ -46,7 +46,7 @@ func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapsho
 		return 0, err
 	}
 	defer func() { _ = stream.Close() }() // The reply has settled the result.
-	counter := &countingWriter{writer: stream}
+	counter := &throttledWriter{throttle: n.getSnapshotThrottle(), writer: stream}
 	if err := n.stores[request.Group].WriteSnapshot(ctx, counter); err != nil {
 		return counter.size, err
 	}
@@ -105,15 +105,4 @@ func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.Snapsh
 		errs = append(errs, err)
 	}
 	return fmt.Errorf("no member supplied a snapshot: %q", errs)
-}
-
-type countingWriter struct {
-	writer io.Writer
-	size   int64
-}
-
-func (w *countingWriter) Write(data []byte) (int, error) {
-	count, err := w.writer.Write(data)
-	w.size += int64(count)
-	return count, err
 }
