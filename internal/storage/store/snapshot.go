@@ -27,12 +27,15 @@ const (
 // WriteSnapshot streams a durable checkpoint that is recent when the stream ends. It checks every byte that it sends.
 func (t *tree) WriteSnapshot(ctx context.Context, destination io.Writer) error {
 	w := &snapshotWriter{Writer: bufio.NewWriterSize(destination, streamBufferSize), tree: t}
-	for range maxSnapshotRoundCount {
+	firstIndex, _ := t.GetDurablePosition()
+	for round := range maxSnapshotRoundCount {
 		sentSize, err := w.writeRound(ctx)
 		if err != nil {
 			return err
 		}
-		if sentSize <= t.directory.budget.lastRoundSize {
+		// The first checkpoint can be old, and the leader discards its log at the next one.
+		index, _ := t.GetDurablePosition()
+		if sentSize <= t.directory.budget.lastRoundSize && (round > 0 || index == firstIndex) {
 			break
 		}
 	}

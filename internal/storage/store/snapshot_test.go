@@ -55,6 +55,26 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 	}
 }
 
+func TestShortSnapshotIncludesCheckpointDuringItsFirstRound(t *testing.T) {
+	g, model, index := newKeyGenerator(), state.NewMemoryStore(), uint64(0)
+	source, destination := openTestStore(t, vfs.NewMem(), Options{}), openTestStore(t, vfs.NewMem(), Options{})
+	source.directory.budget.lastRoundSize = 1 << 30
+	saveCheckpoint := func() {
+		index++
+		saveRows(g, index, source, model)
+		waitForSave(source)
+	}
+	saveCheckpoint()
+	link := &roundLink{onRoundEnd: saveCheckpoint}
+	requireNoError(t, source.WriteSnapshot(t.Context(), link))
+	snapshot, err := destination.ReadSnapshot(&link.stream)
+	requireNoError(t, err)
+	defer snapshot.Discard()
+	if snapshot.GetIndex() != 2 {
+		t.Errorf("the snapshot has checkpoint %d, expected 2", snapshot.GetIndex())
+	}
+}
+
 // Between rounds the source merges files, and later installs a snapshot.
 func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
 	for _, installIndex := range []uint64{3, 100} {
