@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -94,5 +95,35 @@ func (c *checkedCluster) installInZones(link, binary string, zones ...string) {
 		c.RequireNoError(c.Restart(devcluster.RestartOptions{Graceful: true}, c.RequireNodes("zone:"+zone)...))
 		c.RequireCommand("status", "--wait", "2m")
 		c.waitForProgress()
+	}
+}
+
+// This build's request for a checkpoint names the log's end at every cluster version, so the previous release must ignore that.
+func TestPreviousReleaseExchangesCheckpoints(t *testing.T) {
+	t.Parallel()
+	previous, current := buildPreviousRelease(t), clustertest.BuildBinary(t)
+	for _, binaries := range []struct{ source, requester string }{{previous, current}, {current, previous}} {
+		const name = "order-1"
+		directory, link := t.TempDir(), filepath.Join(t.TempDir(), "checkoutdb")
+		if err := errors.Join(os.Symlink(binaries.source, link), createReleasedConfig(t, filepath.Join(directory, "config"))); err != nil {
+			t.Fatal(err)
+		}
+		c := startCheckedCluster(t, clustertest.Options{Binary: link, Directory: directory})
+		c.startWorkload()
+		c.RequireNoError(errors.Join(os.Remove(link), os.Symlink(binaries.requester, link)))
+		// Each start begins a log segment, and the next checkpoint releases the earlier ones.
+		clustertest.WaitUntil(t, "a checkpoint has closed the gap before the log of "+name, func() error {
+			c.RequireNoError(c.Stop(name))
+			c.RequireNoError(os.RemoveAll(c.getStoreDirectory(name, "order-0")))
+			c.RequireNoError(c.Restart(devcluster.RestartOptions{}, name))
+			c.RequireCommand("status", "--wait", "1m")
+			c.waitForCheckpoints()
+			if !strings.Contains(c.ReadLogEnd(name, 1<<20), "a checkpoint has closed the gap before the log") {
+				return errors.New("its log was complete")
+			}
+			return nil
+		})
+		c.waitForProgress()
+		c.checkHistory()
 	}
 }

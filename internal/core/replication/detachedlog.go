@@ -83,7 +83,8 @@ func (g *raftGroup) tickDetachedLog() {
 		last := g.getDetachedTail().Last
 		payload := newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.state.Term,
 			d.getTermAfterCommittedBase(), d.baseHistoryID, cmp.Or(last.Term, g.log.state.Term), d.getCommittedBaseTerm())
-		if id, isKnown := d.chain.findID(last.Index); isKnown && g.host.Outbox.VersionGate.Allows(version.Second) {
+		// The log's end needs no cluster version: 67b5aa4f finds the trailer from the payload's end, and ignores the bytes before it.
+		if id, isKnown := d.chain.findID(last.Index); isKnown {
 			payload = HistoryPoint{last.Index, id, last.Term}.Append(payload)
 		}
 		g.sendToMember(d.source, payload)
@@ -143,7 +144,7 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p := &g.peers[member]
 	if p.disk.last = (HistoryPoint{}); reader.HasMore() {
 		p.disk.last = ReadHistoryPoint(reader)
-	} else if g.set.hasKnownLoss() && !g.host.Outbox.VersionGate.Allows(version.Second) { // No request names its log's end, so any may exceed this log.
+	} else if g.set.hasKnownLoss() && !g.host.Outbox.VersionGate.Allows(version.Second) { // 67b5aa4f names no log's end, so its log may exceed this one.
 		p.disk.last = HistoryPoint{Index: unnamedPoint.Index, Term: logTerm}
 	}
 	if reader.Err() != nil {

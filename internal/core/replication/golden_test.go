@@ -79,7 +79,10 @@ func TestFormatsAreFrozen(t *testing.T) {
 	upgraded.set.SendProbe(1, liveness.Probe{ExternalDelay: 11})
 	recorder.AddPayload(values, "Probe with an external delay")
 
-	newGoldenGroup(t, recorder, true).tickDetachedLog()
+	// The released request is that of a log whose last point is unknown. TestPreviousReleaseExchangesCheckpoints sends the longer one to 67b5aa4f.
+	detached := newGoldenGroup(t, recorder, true)
+	detached.detached.chain = nil
+	detached.tickDetachedLog()
 	request := message.Message{Payload: recorder.Payload}
 	recorder.AddPayload(values, "CheckpointRequest")
 	_, reader := request.Open()
@@ -87,9 +90,7 @@ func TestFormatsAreFrozen(t *testing.T) {
 	g.peers[1].isSendingSnapshot = true
 	g.answerCheckpointRequest(1, &reader)
 	recorder.AddPayload(values, "CheckpointReply")
-	detached := newGoldenGroup(t, recorder, true)
-	detached.host.Outbox.VersionGate.Activate(version.Second)
-	detached.tickDetachedLog()
+	newGoldenGroup(t, recorder, true).tickDetachedLog()
 	recorder.AddPayload(values, "CheckpointRequest with the last point")
 	g.announcer.SetLeader(time.Time{}, 11, 3)
 	g.announcer.AnswerQuery(time.Time{}, message.Address{})

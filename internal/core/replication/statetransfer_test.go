@@ -175,26 +175,36 @@ func TestOldDisksSendNoCheckpointThatReplacesDetachedEntries(t *testing.T) {
 			}
 			source.log.state.RecoveryTerm, source.log.state.HasKnownLoss = test.state.RecoveryTerm, test.state.HasKnownLoss
 			detached.runTicks(recoveryRequestTicks)
-			if detached.deliverMessages(source); !isFinalized && name == "unconfirmed" {
-				// The request lacks the log's end, and a refusal could keep the group from electing the leader that confirms it.
-				if source.snapshotCount != 1 {
-					t.Errorf("an unconfirmed source at version 1 sent %d checkpoints, expected 1", source.snapshotCount)
-				}
-			} else if source.snapshotCount != test.expectedCount {
+			if detached.deliverMessages(source); source.snapshotCount != test.expectedCount {
 				t.Errorf("%s, isFinalized %t: the source sent %d checkpoints, expected %d", name, isFinalized, source.snapshotCount, test.expectedCount)
 			}
 		}
 	}
 }
 
-func TestUnconfirmedOldDisksReplaceDetachedEntriesBeforeUpgradeEndsAsExpected(t *testing.T) {
+func TestUnconfirmedOldDisksReplaceNoDetachedEntriesBeforeUpgradeEnds(t *testing.T) {
 	detached, source := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 2, 2)), startAppliedMember(t, 1, oldDiskEntries)
 	detached.host.Outbox.VersionGate, source.host.Outbox.VersionGate, source.log.state.RecoveryTerm = new(version.Gate), new(version.Gate), 2
 	detached.runTicks(recoveryRequestTicks)
 	if detached.deliverMessages(source); source.snapshotCount > 0 {
 		detached.installCheckpoint(source, 0)
 	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, detached.hasResetLog(), "a checkpoint of old disks has erased entries that may be acknowledged")
+	if detached.hasResetLog() {
+		t.Fatal("a checkpoint of old disks has erased entries that may be acknowledged")
+	}
+}
+
+// A request of 67b5aa4f lacks the log's end. An unconfirmed source answers it, because the election that confirms it may need that member.
+func TestRequestWithoutLastPointIsRefusedOnlyAfterKnownLoss(t *testing.T) {
+	for sourceState, expectedCount := range map[raftlog.RecoveryState]int{{RecoveryTerm: 2}: 1, {HasKnownLoss: true}: 0} {
+		detached, source := startMember(t, 0, state.Checkpoint{}, newStoredLog(latestEntries, 2, 2)), startAppliedMember(t, 1, oldDiskEntries)
+		source.host.Outbox.VersionGate, detached.detached.chain = new(version.Gate), nil
+		source.log.state.RecoveryTerm, source.log.state.HasKnownLoss = sourceState.RecoveryTerm, sourceState.HasKnownLoss
+		detached.runTicks(recoveryRequestTicks)
+		if detached.deliverMessages(source); source.snapshotCount != expectedCount {
+			t.Errorf("a source with %+v sent %d checkpoints, expected %d", sourceState, source.snapshotCount, expectedCount)
+		}
+	}
 }
 
 func TestLeaderWithShorterLogDestroysNoDetachedEntry(t *testing.T) {

@@ -18,7 +18,7 @@ A snapshot was compared only if it reached the receiver's commit index, and a de
 | Rows of a repair, and later rows | The source names its entry at or after the rows' index, and the receiver must have it. Before cluster version 2, both sides instead need a leader or the other's committed point from a trailer, and no conflict (`CheckMember`). |
 | A snapshot or checkpoint | It must agree with the receiver's committed entries, wherever it ends. Only a leader's may replace uncommitted entries of an attached log. |
 | A snapshot that a member pulls | Both sides must pass `CheckMember` too. |
-| A checkpoint for a detached log | The request names the log's end, from version 2 on. A source that would refuse that log a fence sends none. Before version 2, a source with a proven loss presumes the longest log: a second tester (a model) showed N120 there, in 3 of 3 runs. |
+| A checkpoint for a detached log | The request names the log's end, at every cluster version. A source that would refuse that log a fence sends none. For a request of 67b5aa4f, which names none, a source with a proven loss presumes the longest log: a second tester (a model) showed N120 there, in 3 of 3 runs. |
 | A log that a leader calls obsolete | With a committed entry beyond the leader's log, it stays and reports `diverged_history`. Otherwise its files are saved first. |
 | A log with another entry at the store's checkpoint | It is reset only if that entry is uncommitted, now also for another ID in the same term. |
 
@@ -34,13 +34,17 @@ A peer with an older position has itself returned to older disks, which this gro
 |---|---|
 | Storing the verdict "diverged" | A disk that has never met the other history has none. It would also disable a latest disk that has met old ones. |
 | Only the points in the members' trailers, in every version | They precede the stream, so a disk that is swapped in between is noticed only with its first message. |
-| Naming the log's end at version 1 too | By its code, 67b5aa4f ignores the further fields, but they change a released message, which the frozen formats forbid. It would close the remainder below. |
-| That presumption in every unconfirmed group | Built. A third tester (a model) hung a group with it in 3 of 3 runs: after a power failure, two members without stores waited for the confirmation, which needed their votes once a third had died. Seed 138 of the topology simulation hung the metadata group in the same way, and passes without it. |
+| Naming the log's end only from version 2 on | The first fix did, because the fields change a released message. N120 then remained for a source that had yet to learn of its rollback. See below. |
+| Presuming the longest log in every unconfirmed group | Built. A third tester (a model) hung a group with it in 3 of 3 runs: after a power failure, two members without stores waited for the confirmation, which needed their votes once a third had died. Seed 138 of the topology simulation hung the metadata group in the same way, and passes without it. |
 | Requiring a leader on both sides | The first version did, before cluster version 2 and for pulled snapshots. An independent reviewer (a model) hung a group with it: three members without stores needed the checkpoint of one with a bad block, whose repair needed their votes. |
 
+**The log's end at version 1.** A released message is frozen so that 67b5aa4f can run beside this build, and these fields do not prevent that. It finds the trailer from the payload's end, reads six fields and ignores the rest.
+`TestPreviousReleaseExchangesCheckpoints` shows it with that binary, as the source and as the requester. The released golden value is unchanged: it is the request of a log whose last point is unknown, and the golden test still answers it.
+A separate message was rejected on paper: it could be lost or arrive after the request, and 67b5aa4f would have to ignore it just the same.
+`TestUnconfirmedOldDisksReplaceNoDetachedEntriesBeforeUpgradeEnds` failed before, and `unfinalized_checkpoint_erases_log.py` passed in one run.
+
 **Cost.** One frame of about 20 bytes per repair request, and three fields in a checkpoint request.
-Before version 2, a detached member gets no checkpoint while its set has a proven loss. N120 remains there for a source that has yet to learn of its rollback, or runs 67b5aa4f
-(`TestUnconfirmedOldDisksReplaceDetachedEntriesBeforeUpgradeEndsAsExpected`).
+A detached member that runs 67b5aa4f gets no checkpoint while its set has a proven loss. N120 remains only if the source or that member still runs 67b5aa4f.
 A given-up disk with a detached log must now be erased, like any other.
 
 **Tests.** `TestRepairRefusesRowsOfAnotherHistory` and `TestLaterRowOfAnotherHistoryIsRefused` in `store`, and those of `replication/statetransfer_test.go`, one for each rule.
