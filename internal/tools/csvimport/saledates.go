@@ -73,7 +73,7 @@ func (t *table) checkSaleDates() error {
 		isEnd := c.isEnd || len(dates) > 1
 		switch {
 		case !c.isOfSale:
-			if slices.ContainsFunc(dates, func(date cellDate) bool { return date.hasFullYear && date.earliest.After(now) }) {
+			if slices.ContainsFunc(dates, func(date cellDate) bool { return date.isSurelyAfter(now) }) {
 				c.pendingError = t.newScheduledSaleError(c.index)
 			}
 		case isAfter(now):

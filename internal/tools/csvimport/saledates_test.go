@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 func checkReadError(t *testing.T, input, expectedError string) {
@@ -68,4 +70,23 @@ func TestAmountMustMatchCodeOfCurrencyColumn(t *testing.T) {
 		checkReadError(t, fmt.Sprintf(format, amount, codes.same), "")
 		checkReadError(t, fmt.Sprintf(format, amount, codes.other), "one currency")
 	}
+}
+
+func TestShortYearOrForeignMonthIsRefusedUnderAnyHeading(t *testing.T) {
+	for _, date := range []string{
+		"1/2/YY", "02.01.YY", "02-Jan-YY", "2 Jan YY", "3. März 20YY", "3. Okt. 20YY", "1er février 20YY", "3 juillet 20YY", "3 août 20YY",
+		"3 de enero de 20YY", "3 de outubro de 20YY", "3 maggio 20YY", "3 mei 20YY", "3 października 20YY", "3 декабря 20YY", "3 Şubat 20YY",
+	} {
+		for yearCount, expectedError := range map[int]string{2: "row 2 schedules a sale", -2: ""} {
+			cell := strings.Replace(date, "YY", time.Now().AddDate(yearCount, 0, 0).Format("06"), 1)
+			checkReadError(t, "sku,price,stock,Sale price,Valid till\na,9,1,5,"+cell+"\nb,9,1,,\n", expectedError)
+		}
+	}
+}
+
+// These cells are those of a column of restock dates, which TestOtherDatesBesideSalePriceAreIgnored must accept.
+func TestSaleDatesAlsoInUndiscountedRowsAreIgnoredAsExpected(t *testing.T) {
+	const input = "sku,price,stock,Sale price,Valid till\na,9,1,5,2999-01-01\nb,9,1,,2999-01-01\n"
+	_, err := Read(strings.NewReader(input), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}, Headings: map[string]string{"price": "price"}})
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil, "the file was accepted without its dated sale")
 }

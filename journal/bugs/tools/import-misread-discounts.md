@@ -16,18 +16,19 @@ A second tester (a model) broke the first fix both ways. It refused `Wholesale v
 
 A third tester (a model) broke the second fix: `sale_price_effective_date`, `Sale date` and `SALESTARTDATE` lacked the listed words, `kr` passed beside `PLN`, and `CA$` beside `USD`. Both mechanisms were replaced.
 
-- **Dates are found in the cells**, in numeric forms and with English months. A future date in a discounted row is refused if its heading names the sale, or if no undiscounted row has a date in that column, whatever the heading.
+- **Dates are found in the cells**, in numeric forms and with months' names. A future date in a discounted row is refused if its heading names the sale, or if no undiscounted row has a date in that column, whatever the heading.
   Headings decide only what cells cannot: whether a past date is a start or an end, and whether an unreadable cell is a date. The remaining list exempts shops' other dates, so a missing entry causes a refusal and no dropped sale.
 - **Each symbol maps to the ISO codes that it can mean**, and two symbols conflict if they share none. Only a bare sign is still compared as a sign.
 
 Refusing every future date beside a discount was rejected by reading: it would refuse a catalog with expiry or restock dates.
-Still undetected: under a heading that does not name the sale, a date with a two-digit year or a foreign month, or a column that also has dates in undiscounted rows.
+Under a heading that does not name the sale, two-digit years and foreign months were still dropped (16 of 16 spellings in a test). A two-digit year now counts within five years, so that `1.2.60` stays a version, and months are known in 13 languages.
+Still undetected under such a heading: other spellings, and a column that also has dates in undiscounted rows. Its cells equal those of restock dates, so only a list of headings could tell them apart (`TestSaleDatesAlsoInUndiscountedRowsAreIgnoredAsExpected`).
 The test that accepted a `Last sale date` in 2999 now has 2020, as in the tester's file, and the future date must be refused.
 
 **Rejected:** aliases for WooCommerce's dates. They have no zone, so no export would load, and one with only untimed sale prices would be refused or would clear stored sales.
 Dropping the old limit silently would sell past a limit that the operator may expect to stay.
 
 **Tests:** `TestAmbiguousDiscountsAreRefused`, `TestUpdateReplacesOrClearsSale`, `TestSpellingsOfTimeZonesGiveOneTime`, `TestSaleUpdateSkipsParentRows`,
-`TestFutureDateOfIgnoredSaleIsRefusedUnderAnyHeading`, `TestSaleThatHasNotEndedIsRefused`, `TestOtherDatesBesideSalePriceAreIgnored`, `TestAmountMustMatchCodeOfCurrencyColumn`.
+`TestFutureDateOfIgnoredSaleIsRefusedUnderAnyHeading`, `TestShortYearOrForeignMonthIsRefusedUnderAnyHeading`, `TestSaleThatHasNotEndedIsRefused`, `TestOtherDatesBesideSalePriceAreIgnored`, `TestAmountMustMatchCodeOfCurrencyColumn`.
 
 **Cost:** some files that imported now need a `--column` or one more column. The changelog lists them. An unrelated future date that only discounted rows have is refused too.
