@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
@@ -61,4 +63,31 @@ func TestGatewayThatMissedRotationRefusesRevokedToken(t *testing.T) {
 	if output, err := c.RunCommand("status"); err == nil || !strings.Contains(output, "node gateway-1: outdated_token: the node refuses the revoked storefront token") {
 		t.Errorf("status has the error %v, expected the gateway's problem:\n%s", err, output)
 	}
+}
+
+func TestIsolatedNodeThatMissedRotationAcceptsRevokedTokenAsExpected(t *testing.T) {
+	t.Parallel()
+	c := &checkedCluster{Cluster: clustertest.Start(t, clustertest.Options{}), t: t}
+	outdated := detachMachine(c, "order-5")
+	c.RequireCommand("rotate-token", "storefront")
+	c.RequireCommand("rotate-token", "storefront", "--finish")
+	c.RequireNoError(c.Reload())
+	isRefusedBy := func(name string) bool {
+		response, _ := sendAPIRequest(t, http.MethodGet, c.getURL(name)+"/v1/routing", c.Tokens.Storefront[0], "", "")
+		return response.StatusCode == http.StatusUnauthorized
+	}
+	waitForRefusal := func(name string) {
+		clustertest.WaitUntil(t, name+" refuses the token", func() error {
+			if !isRefusedBy(name) {
+				return errors.New("it accepts the token")
+			}
+			return nil
+		})
+	}
+	waitForRefusal("order-1")
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	outdated.startNode().WaitForOutput("node started")
+	knownissue.ExpectFailure(t, knownissue.Deterministic, !isRefusedBy(outdated.name), "a node without a peer accepts the revoked token")
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, "order-1", "order-2", "order-3", "order-4"))
+	waitForRefusal(outdated.name)
 }

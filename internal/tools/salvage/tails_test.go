@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
 )
 
@@ -178,4 +179,18 @@ func TestInventoryGroupProvesAbortOnlyWithEnoughCommits(t *testing.T) {
 			).requireKeys(t, RecordVoided, test.expectedKeys...)
 		})
 	}
+}
+
+// The sale was aborted if the crashed leader's entry reached no quorum, and acknowledged if it did. Neither changes these dumps.
+func TestAbortedSaleWithoutProofReturnsAsExpected(t *testing.T) {
+	deposed := newShop()
+	participants, markTail := deposed.dumpKinds(t, nil, layout.Inventory, layout.Payment), deposed.markUncommitted(len(deposed.writes))
+	deposed.sell("alice", "aborted", "tent", 2)
+	r := requireSalvage(t, participants, deposed.dumpKinds(t, markTail, layout.Order))
+	isReturned := len(r.corrections[RecordVoided]) == 0
+	if isReturned {
+		r.requireKeys(t, ChargeRecovered, "aborted")
+		r.requireQuantities(t, 98, 48)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, isReturned, "an aborted sale has returned with its charge")
 }

@@ -14,7 +14,7 @@
 - **The stock alone** was the first fix, and a second tester (a model) broke it twice. It voided an acknowledged order if the inventory dump was older than a lost restock and the sale that followed. It also kept an aborted sale if a hold had taken the unit.
 - **A refusal** would leave the operator no source to add, and `--prefer` can only keep the tail.
 
-**What stays undecidable:** an aborted sale whose units nobody needs. No remaining byte differs from a history in which it committed, so it returns with its charge, as `charge_recovered`.
+**What stays undecidable:** an aborted sale whose units nobody needs. No remaining byte differs from a history in which it committed, so it returns with its charge, as `charge_recovered` (`TestAbortedSaleWithoutProofReturnsAsExpected`).
 Without either proof, an oversale is still reported as `compensation` or `hold_released`, since a lost restock or release explains it as well.
 
 **Tests:** `TestInventoryGroupProvesAbortOnlyWithEnoughCommits`, `TestTailWhoseUnitsWereSoldAgainIsLeftOut`, `TestHoldInTailIsKeptUnlessItsUnitsAreNeeded`, `TestRecoveredRefundPrecedesLaterOnesOfItsOrderInFeed`.

@@ -12,6 +12,8 @@
 - **A first version failed** the tester's script. Only the metadata leader registered hashes, at its next tick and once it had heard all sets, and the gateway returned before that. It also missed a leader that the distribution had skipped.
   Any node now spreads them. So that a rotation in one export cannot revoke a token everywhere, as in N133, the command records nothing there.
 - **What remains:** a node accepts the token until it has a peer's topology. That is one exchange after the start of a member or a spare, or the end of a cut. Waiting for that at each start would delay every restart, because peers answer only a stamp that differs.
+  A node without peers has the same disk whether or not a rotation took place, so it could only refuse every token, also that of `status` in a cluster that is down.
+  `TestIsolatedNodeThatMissedRotationAcceptsRevokedTokenAsExpected` shows the acceptance, and its end once peers run.
 - **Tests:** `TestGatewayThatMissedRotationRefusesRevokedToken`, `TestTopologyRevokesTokenOfOutdatedDirectory`, `TestRevocationsSpreadWithoutLeaderFromSecondVersionOn`, `TestRotationRevokesTokenOnlyOutsideExportAndIfUnused`.
 - **Cost:** 67 bytes of topology per rotation. A revoked token cannot be put back. In a cluster that is down, a gateway listens 1 s later.
 
