@@ -102,28 +102,31 @@ func (c *checkedCluster) installInZones(link, binary string, zones ...string) {
 func TestPreviousReleaseExchangesCheckpoints(t *testing.T) {
 	t.Parallel()
 	previous, current := buildPreviousRelease(t), clustertest.BuildBinary(t)
-	for _, binaries := range []struct{ source, requester string }{{previous, current}, {current, previous}} {
-		const name = "order-1"
-		directory, link := t.TempDir(), filepath.Join(t.TempDir(), "checkoutdb")
-		if err := errors.Join(os.Symlink(binaries.source, link), createReleasedConfig(t, filepath.Join(directory, "config"))); err != nil {
-			t.Fatal(err)
-		}
-		c := startCheckedCluster(t, clustertest.Options{Binary: link, Directory: directory})
-		c.startWorkload()
-		c.RequireNoError(errors.Join(os.Remove(link), os.Symlink(binaries.requester, link)))
-		// Each start begins a log segment, and the next checkpoint releases the earlier ones.
-		clustertest.WaitUntil(t, "a checkpoint has closed the gap before the log of "+name, func() error {
-			c.RequireNoError(c.Stop(name))
-			c.RequireNoError(os.RemoveAll(c.getStoreDirectory(name, "order-0")))
-			c.RequireNoError(c.Restart(devcluster.RestartOptions{}, name))
-			c.RequireCommand("status", "--wait", "1m")
-			c.waitForCheckpoints()
-			if !strings.Contains(c.ReadLogEnd(name, 1<<20), "a checkpoint has closed the gap before the log") {
-				return errors.New("its log was complete")
-			}
-			return nil
-		})
-		c.waitForProgress()
-		c.checkHistory()
+	t.Run("as the source", func(t *testing.T) { requireCheckpointTransfer(t, previous, current) })
+	t.Run("as the requester", func(t *testing.T) { requireCheckpointTransfer(t, current, previous) })
+}
+
+func requireCheckpointTransfer(t *testing.T, sourceBinary, requesterBinary string) {
+	const name = "order-1"
+	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "checkoutdb")
+	if err := errors.Join(os.Symlink(sourceBinary, link), createReleasedConfig(t, filepath.Join(directory, "config"))); err != nil {
+		t.Fatal(err)
 	}
+	c := startCheckedCluster(t, clustertest.Options{Binary: link, Directory: directory})
+	c.startWorkload()
+	c.RequireNoError(errors.Join(os.Remove(link), os.Symlink(requesterBinary, link)))
+	// Each start begins a log segment, and the next checkpoint releases the earlier ones.
+	clustertest.WaitUntil(t, "a checkpoint has closed the gap before the log of "+name, func() error {
+		c.RequireNoError(c.Stop(name))
+		c.RequireNoError(os.RemoveAll(c.getStoreDirectory(name, "order-0")))
+		c.RequireNoError(c.Restart(devcluster.RestartOptions{}, name))
+		c.RequireCommand("status", "--wait", "1m")
+		c.waitForCheckpoints()
+		if !strings.Contains(c.ReadLogEnd(name, 1<<20), "a checkpoint has closed the gap before the log") {
+			return errors.New("its log was complete")
+		}
+		return nil
+	})
+	c.waitForProgress()
+	c.checkHistory()
 }
