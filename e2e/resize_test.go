@@ -301,3 +301,21 @@ func TestSalvageCombinesDisksFromBeforeAndAfterResize(t *testing.T) {
 		t.Errorf("salvage without a member that the resize has added returned the error %v, expected one that names it", err)
 	}
 }
+
+// Otherwise disks that lose only their logs would create the resize's groups again.
+func TestResizeRaisesFirstCreatableGroup(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{SparePaymentNodeCount: 5})
+	c.RequireCommand(listResizeArguments(5, 10)...)
+	live := getLiveConfig(c)
+	last := &live.Layout.Groups[len(live.Layout.Groups)-1]
+	for _, name := range listMemberNames(live, last) {
+		clustertest.WaitUntil(t, name+" has stored that it had "+last.Name, func() error {
+			content, err := nodefile.Read(filepath.Join(c.GetDataDirectory(name), "first-creatable-group"))
+			if expected := fmt.Sprint(last.ID + 1); err != nil || string(content) != expected {
+				return fmt.Errorf("the file has %q with the error %v, expected %s", content, err, expected)
+			}
+			return nil
+		})
+	}
+}

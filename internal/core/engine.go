@@ -44,8 +44,9 @@ type Options struct {
 	CheckpointInterval                   time.Duration
 	// VersionGate is nil without a Topology, and then allows every version of this binary.
 	VersionGate *version.Gate
-	// FirstCreatableGroup is as in replication.HostOptions.
-	FirstCreatableGroup layout.GroupID
+	// FirstCreatableGroup and OnFirstCreatableGroupRaised are as in replication.HostOptions.
+	FirstCreatableGroup         layout.GroupID
+	OnFirstCreatableGroupRaised func(layout.GroupID)
 	// Topology is nil in simulations without a metadata group.
 	Topology *TopologyOptions
 	// Recorder can be nil.
@@ -91,7 +92,7 @@ func New(o Options) (*Engine, error) {
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: o.newOutbox(message.ReplicationPort), Random: o.newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
 		Sensors:        o.Sensors,
-		SaveDiskEpochs: o.SaveDiskEpochs, FirstCreatableGroup: o.FirstCreatableGroup,
+		SaveDiskEpochs: o.SaveDiskEpochs, FirstCreatableGroup: o.FirstCreatableGroup, OnFirstCreatableGroupRaised: o.OnFirstCreatableGroupRaised,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, o.newOutbox(message.LogPort))})
 	for _, group := range groups {

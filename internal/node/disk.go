@@ -44,6 +44,8 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader, DeletedGroups: n.layout.ListDeletedGroups()}
 	options.Stores, options.FirstCreatableGroup = map[layout.GroupID]state.Store{}, n.readFirstCreatableGroup()
+	n.firstCreatableGroups = make(chan layout.GroupID, len(groups)) // Each group raises it at most once.
+	options.OnFirstCreatableGroupRaised = func(id layout.GroupID) { n.firstCreatableGroups <- id }
 	for _, group := range n.layout.ListReplicas(n.self.ID) {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]
 		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.StoreProgressed{}}) })

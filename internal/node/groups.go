@@ -29,6 +29,20 @@ func (n *node) saveFirstCreatableGroup(id layout.GroupID) error {
 	return n.directory.ReplaceFile(firstGroupFileName, nodefile.AppendChecksum(fmt.Append(nil, id)))
 }
 
+// saveFirstCreatableGroups keeps a disk that loses its log from creating a group again. After a failure, the next process repeats the save.
+func (n *node) saveFirstCreatableGroups(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-n.firstCreatableGroups:
+			if err := n.saveFirstCreatableGroup(id); err != nil {
+				n.Logger.Warn("cannot save a file", "name", firstGroupFileName, "error", err)
+			}
+		}
+	}
+}
+
 // readFirstCreatableGroup allows none of the present groups if the file is unreadable.
 func (n *node) readFirstCreatableGroup() (id layout.GroupID) {
 	content, err := nodefile.Read(filepath.Join(n.DataDirectory, firstGroupFileName))

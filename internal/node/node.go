@@ -66,6 +66,8 @@ type node struct {
 	prefault    prefaultState
 	// generations holds the highest generation of each node that was known at the start.
 	generations layout.Generations
+	// firstCreatableGroups has the values that saveFirstCreatableGroups has yet to store.
+	firstCreatableGroups chan layout.GroupID
 
 	engine     *core.Engine
 	router     *router
@@ -140,6 +142,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.goroutines.Go(func() { n.verifyLog(actorContext) })
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(n.removeDeletedStores)
+	n.goroutines.Go(func() { n.saveFirstCreatableGroups(actorContext) })
 	n.goroutines.Go(func() { n.measureStores(actorContext) })
 	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })

@@ -40,10 +40,16 @@ func (g *raftGroup) isEmpty() bool {
 	return g.log.state.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
 }
 
-// tickTarget creates a group that a resize has added, but only on a disk that precedes the group. Any other may stand in for
-// one that has it, such as the mount point of a missing volume, and joins it as an empty disk.
+// tickTarget creates a group that a resize has added, but only once, and only on a disk that precedes the group. Any other may
+// stand in for one that has it, such as the mount point of a missing volume, and joins it as an empty disk.
 func (g *raftGroup) tickTarget() {
-	if g.Step > 0 && g.ID >= g.host.FirstCreatableGroup && g.log.state.Term == 0 && g.host.Layout.Groups[g.ID].State == layout.ImportingGroup {
+	switch h := g.host; {
+	case g.Step == 0 || g.ID < h.FirstCreatableGroup:
+	case !g.isEmpty(): // Any earlier, a crash would leave too few disks that can create the group.
+		if h.FirstCreatableGroup = g.ID + 1; h.OnFirstCreatableGroupRaised != nil {
+			h.OnFirstCreatableGroupRaised(h.FirstCreatableGroup)
+		}
+	case h.Layout.Groups[g.ID].State == layout.ImportingGroup:
 		g.createGroup(nil)
 	}
 }

@@ -30,8 +30,10 @@ type HostOptions struct {
 	Sensors          liveness.Sensors
 	// SaveDiskEpochs can be nil.
 	SaveDiskEpochs DiskEpochSaver
-	// FirstCreatableGroup is layout.Topology.CountCreatedGroups of the first topology that the disk has stored.
-	FirstCreatableGroup layout.GroupID
+	// FirstCreatableGroup is layout.Topology.CountCreatedGroups of the first topology that the disk has stored, or follows the last
+	// group that its log has had. OnFirstCreatableGroupRaised, which can be nil, stores it outside the log, and must not block.
+	FirstCreatableGroup         layout.GroupID
+	OnFirstCreatableGroupRaised func(layout.GroupID)
 }
 
 // Host is the actor at message.ReplicationPort.

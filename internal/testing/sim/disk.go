@@ -163,6 +163,7 @@ func (p *process) openDisk(options *core.Options) error {
 	}
 	logOptions := wal.Options{Files: p.Disk.LogFiles, Marks: p.Disk.Marks, SegmentSize: p.SegmentBytes, Random: RandomReader{p.Random}}
 	logOptions.DeletedGroups, options.FirstCreatableGroup = options.Layout.ListDeletedGroups(), p.Disk.firstCreatableGroup
+	options.OnFirstCreatableGroupRaised = func(id layout.GroupID) { p.Disk.firstCreatableGroup = id }
 	for _, group := range p.Hosted {
 		p.Stores[group.ID] = openObservedStore(p, group.ID, p.Disk.getStore(group.ID))
 		options.Stores[group.ID], logOptions.Groups = p.Stores[group.ID], append(logOptions.Groups, group.ID)

@@ -9,7 +9,10 @@
 A mark in the topology that the group has had a leader was rejected: it follows the election by seconds, and the tester's reboot came within them.
 A list of the groups that a disk may create would be missing after an upgrade during a resize; a missing number means 0, as before.
 
-**Test.** `TestEmptyDisksDoNotCreateTargetAgain`.
+**Disks that lose only their logs** kept the file, and created the group again. That was found by reading, and the simulator then showed it as an early verification.
+A disk now raises the number once its log has the group. Raising it before the creation was rejected on paper: a power failure between the two writes would leave no disk that can create the group.
 
-**Cost.** One small file. A resize whose new set has three erased disks is cancelled after its timeout, and has to be started again.
-Disks that keep this file and their topology but lose their logs can still create the group, as can old copies of a spare's disk.
+**Tests.** `TestEmptyDisksDoNotCreateTargetAgain`, `TestDisksWithoutLogsDoNotCreateTargetAgain`, and `TestResizeRaisesFirstCreatableGroup` on real processes.
+
+**Cost.** One small file, which is written once more per new group. A resize whose new set has three erased disks is cancelled after its timeout, and has to be started again.
+The file follows the log by one tick and one write. A copy of a whole disk from before that can still create the group, since it is exactly what a founding member has.

@@ -90,7 +90,14 @@ func TestRetentionLastsWhileRetiredFeedIsRead(t *testing.T) {
 	})
 }
 
-func TestEmptyDisksDoNotCreateTargetAgain(t *testing.T) {
+func TestEmptyDisksDoNotCreateTargetAgain(t *testing.T) { requireTargetIsCreatedOnce(t, sim.Emptied) }
+
+// Such a disk keeps its topology, as when only the log's volume is not mounted.
+func TestDisksWithoutLogsDoNotCreateTargetAgain(t *testing.T) {
+	requireTargetIsCreatedOnce(t, sim.Intact)
+}
+
+func requireTargetIsCreatedOnce(t *testing.T, stateDamage sim.DamageType) {
 	sim.RunResizeScript(t, func(s *sim.Scenario) {
 		s.ExecuteCheckouts("before", 2)
 		s.Network.Intercept = isReshardMessage
@@ -98,7 +105,10 @@ func TestEmptyDisksDoNotCreateTargetAgain(t *testing.T) {
 		s.RunUntil("a leader of the target", func() bool { return s.HasLeader(target) })
 		members := s.ListMembers(target)
 		restoreDisks := s.StopAndSaveDisks(members, true)
-		s.RestartOnEmptyDisks(members...)
+		for _, n := range members {
+			n.DamageDisk(sim.Emptied, stateDamage)
+			n.StartProcess()
+		}
 		s.RunFor(10 * time.Second)
 		for _, n := range members {
 			sim.RequireEqual("whether the replica is empty", n.GetStatus(target).IsEmpty, true)
