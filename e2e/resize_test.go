@@ -312,10 +312,10 @@ func TestResizeRaisesFirstCreatableGroup(t *testing.T) {
 	for _, name := range listMemberNames(live, last) {
 		clustertest.WaitUntil(t, name+" has stored that it had "+last.Name, func() error {
 			content, err := nodefile.Read(filepath.Join(c.GetDataDirectory(name), "first-creatable-group"))
-			if expected := fmt.Sprint(last.ID + 1); err != nil || string(content) != expected {
-				return fmt.Errorf("the file has %q with the error %v, expected %s", content, err, expected)
+			if expected := fmt.Sprint(last.ID + 1); err == nil && string(content) != expected {
+				return fmt.Errorf("the file has %q, expected %s", content, expected)
 			}
-			return nil
+			return err
 		})
 	}
 }

@@ -13,6 +13,17 @@
 
 The Go client sends no version, and both send the same request when they have no partition and no wait. A mode for old programs would thus break the current release's.
 
-- **Not built:** a reviewer (a model) noted that a cluster which is upgraded directly from 47213b0 could refuse partial refunds until its operator confirms the consumers' upgrade. That needs a new setting, and does not help a cluster that has run 67b5aa4f.
+That was measured with both releases' examples against a mock server. That of 47213b0 sends `GET /v1/events?limit=1000`, with only a token and a content type. That of 67b5aa4f adds `partition=0/1` by default, and sends the same URL and headers with `-partitions 0 -exit-when-idle`, which leaves both options of `GetEvents` at their defaults.
+
+A reviewer (a model) proposed to gate the refund instead of the feed. None of these gates was built:
+
+| Gate | Why it does not help |
+|---|---|
+| Refuse partial refunds before `finalize-upgrade` | Storefronts of 67b5aa4f send them at cluster version 1, so a rolling upgrade would break them. |
+| The same, only if `init` was older than 67b5aa4f | Such a cluster may have run 67b5aa4f since, with those storefronts. |
+| The same, only after a direct upgrade from 47213b0, which a disk's format version shows | It breaks no program, but `finalize-upgrade` knows nothing of consumers, and is a step of the upgrade. No storefront of 47213b0 can send a partial refund, so the first one normally follows that command. |
+| Until the operator confirms the consumers' upgrade | That is the changelog's step with a flag. It is still the operator's word, and covers no new cluster and none that has run 67b5aa4f. |
+| Stop a feed request without `partition` or `wait` at a partial refund | It would tell the two examples apart, but stop every consumer of 67b5aa4f that uses the defaults of `GetEvents` or of the HTTP API. |
+
 - **What changed:** today's examples and guide stop at an unknown type, so the next new type cannot move money. The changelog lists the break: upgrade consumers before the first partial refund.
 - **Tests:** `TestUnknownTypeStopsConsumer`; the expected failure `TestConsumerOfThirdReleaseCapturesPartialRefundAsExpected`.
