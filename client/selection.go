@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"time"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 const (
@@ -24,7 +26,7 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 	if leader == nil {
 		return c.selectEndpoint(failed)
 	}
-	if table := c.routes.Load(); failed == nil && c.config.ClusterID == "" && table != nil && !table.isTrusted() {
+	if table := c.routes.Load(); failed == nil && c.config.ClusterID == "" && table != nil && !table.isTrusted() && !leader.isInUse() {
 		if endpoint := selectNode(c.endpoints, nil, healthy); endpoint != nil {
 			return endpoint
 		}
@@ -159,6 +161,12 @@ func (n *node) isUsable(limit health) bool {
 		n.probes.request()
 	}
 	return current <= limit
+}
+
+// isInUse tells a client whose monitor is late from an idle one. Its calls would otherwise spread an overload over all endpoints.
+func (n *node) isInUse() bool {
+	answeredAt := time.Duration(n.answeredAt.Load())
+	return answeredAt > 0 && httpclient.Now()-answeredAt < endpointCheckInterval
 }
 
 func (n *node) isSlowerThan(other *node) bool {

@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -31,5 +32,21 @@ func TestOverdueExchangesYieldStreamsToLaterOnes(t *testing.T) {
 	expected := []string{"/no-deadline", "/distant-deadline", "/overdue-2", "/overdue-1"}
 	if actual := []string{<-paths, <-paths, <-paths, <-paths}; !slices.Equal(actual, expected) {
 		t.Errorf("the requests arrived in the order %q, expected %q", actual, expected)
+	}
+}
+
+func TestSweepDoesNotWaitForHandlersOfMassTimeout(t *testing.T) {
+	h, results := new(Pool).NewHost("http", "127.0.0.1:0"), make(resultChannel) // Each handler blocks until it is read.
+	defer h.Close()
+	exchanges := make([]*Exchange, 2*maxInlineFailureCount)
+	for i := range exchanges {
+		exchanges[i] = &Exchange{Handler: results, Timeout: time.Millisecond}
+	}
+	h.setWaiting(exchanges)
+	h.Sweep(time.Second)
+	for range exchanges {
+		if actual := <-results; !errors.Is(actual.err, ErrTimeout) {
+			t.Fatalf("got the error %v, expected %v", actual.err, ErrTimeout)
+		}
 	}
 }

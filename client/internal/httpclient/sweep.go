@@ -16,6 +16,9 @@ const (
 	// A sweep stops after maxInspectedWaiting exchanges that keep waiting, since the rest are younger. A scan of a whole
 	// backlog would hold the host's mutex for most of the time, and so keep the backlog from draining.
 	maxInspectedWaiting = 2048
+	// The handlers of more than maxInlineFailureCount failures run in a goroutine. Under overload they would delay the next
+	// sweep, which would then find more timeouts, until the sweeps are seconds apart.
+	maxInlineFailureCount = 1024
 )
 
 // Activity is what a sweep observed.
@@ -74,7 +77,11 @@ func (h *Host) Sweep(now time.Duration) Activity {
 		c.sweepStreams(&s)
 	}
 	h.updateSpread()
-	s.failures.notifyHandlers()
+	if failed := s.failures; len(failed) > maxInlineFailureCount {
+		go failed.notifyHandlers()
+	} else {
+		s.failures.notifyHandlers()
+	}
 	s.activity.MeanLatency = s.latency.total / time.Duration(max(s.latency.count, 1))
 	return s.activity
 }
