@@ -2,6 +2,9 @@ package twophase
 
 import "time"
 
+// maxProbeBytes keeps the probes of a slow leader from prolonging the iterations that it takes for silence.
+const maxProbeBytes = 1 << 10
+
 // ResendBatches sends all unanswered batches again, after the participant's leader has changed.
 func (s *Stream) ResendBatches(now time.Time) { s.resendFrom(now, 0) }
 
@@ -48,7 +51,7 @@ func (s *Stream) Sweep(now time.Time) {
 	}
 }
 
-// sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
+// sendProbe sends only one small batch, the newest, whose reply shows what was lost. Usually the participant is only slow,
 // and the whole backlog would slow it further (journal/decisions/overload/overload.md).
 func (s *Stream) sendProbe(now time.Time) {
 	s.probedAt, s.resentAt = now, time.Time{}
@@ -56,5 +59,9 @@ func (s *Stream) sendProbe(now time.Time) {
 	for s.unanswered[end-1] == nil {
 		end--
 	}
-	s.sendPayloads(s.unanswered[end-1 : end])
+	if len(s.unanswered[end-1]) > maxProbeBytes {
+		s.SendBatch(now) // The reply to a new batch shows the same, and later probes repeat that one.
+	} else {
+		s.sendPayloads(s.unanswered[end-1 : end])
+	}
 }
