@@ -161,13 +161,13 @@ func (w *window) hasRoom(size Work) bool {
 }
 
 // getSize returns the work that may be in progress. On a starved node minWindow would outlast a client's timeout, so an
-// overload lowers it to what completes within overloadFactor service times.
+// overload lowers the size to what completes within overloadFactor service times.
 func (w *window) getSize() Work {
-	recentWork := w.recent.get()
-	if !w.isOverloaded {
-		return minWindow + recentWork
+	recentWork, extraWork := w.recent.get(), minWindow
+	if w.isOverloaded {
+		extraWork = min(extraWork, minOverloadedWindow+(overloadFactor-1)*recentWork)
 	}
-	return max(recentWork, min(minWindow, minOverloadedWindow+overloadFactor*recentWork))
+	return recentWork + extraWork
 }
 
 func (w *window) issueTicket(t Ticket) Ticket {
