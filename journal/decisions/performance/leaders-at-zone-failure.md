@@ -1,6 +1,52 @@
 # Where leaders are at the loss and the return of a zone
 
-Real figures are single runs of a shared machine.
+Real figures are of [the sale](../../experiments/performance/sale-in-zone-failure.md) on a shared machine, and single runs unless a cell has two. Builds differ between the sections.
+
+## The groups stay 4/1/4
+
+**Problem.** Three survivors lead two, two and no order groups, and are about 85, 85 and 60% busy. A perfect balance would save a tenth.
+
+Real pairs ran at the same time without one zone, and then with their cores swapped. The simulator has order nodes four times slower, and 30% declines.
+
+| Order/inventory/payment groups | Survivors' CPU, % | Median second's p99, ms | Simulated: thousands/s at a p99 of 100 ms, without a zone; with all |
+|---|---|---|---|
+| **4/1/4**, 46,000/s | 86, 83, 64 | 156, 180 | 31; 53 |
+| 5/1/5, beside it | 82, 81, 82 | 205, 174 | 31; 39 to 44 |
+| 3/1/3, 42,000/s, by itself | 92, 74, 60 | 170 | 37; 44 |
+| 6/1/3 | | | 25; 44 |
+| 4/2/4 | | | 26; 47 |
+| **4/1/4**, 47,000/s | | 101, 240 | |
+| Beside it, the inventory leader keeps an order group, which saves a transfer | | 92, 287 | |
+
+Five groups do balance the nodes, but their rounds cost what that gains. Three do not, because placement keeps the inventory leader alone, and they lower the peak of five nodes.
+
+## The failover
+
+At 34,000/s the longest wait was 0.9 and 1.1 s. The logs and a trace cleared all suspects in replication: each group had one election, on its planned member, 0.18 to 0.23 s after the pause, and commits resumed within 50 ms of the last.
+No trace showed a wait for clock readings. But no `out_of_stock` was answered for another 0.3 s, and the slowest 1% spent 645 of 863 ms in earlier attempts. Expiries kept the sold-out SKUs undecided.
+Since they are reserved in one batch, the longest wait at 50,000/s was 489 and 944 ms.
+
+**Failed: followers apply later.** On a saturated thread, following replicas got one slice per iteration for up to 1 s, instead of half of the time. That should have lent a fifth of the core to a backlog.
+After four stalls of 220 ms at 46,000/s, the longest waits were 456 to 604 ms against 450 to 826 in one pair, and 491 to 1,444 against 446 to 834 with the cores swapped.
+
+**What stands in the way.** The outage of 0.2 s leaves a backlog that survivors at 90% need 2 s to drain. At 54,000/s, with 2.8% steal time, its waits passed the clients' timeout of 500 ms, and the retries lasted 4 s.
+A shorter detection would replace leaders for pauses of 150 ms.
+
+## Cold successors
+
+One order group at 45,000/s of the standard workload, on a real disk, lost its leader after 38 s. For 3 s the successor used 1.2 to 1.5 cores, where its predecessor had used 1.05 to 1.1. The longest wait was 466 ms.
+
+| Cause | Measurement |
+|---|---|
+| Followers write their files past the page cache, so the filters' false positives and the reads go to the disk | 1,300 more pages/s than a follower; 10% of the profile |
+| A leader's heap needs more room than a follower's | 33,000 page faults in 3 s |
+
+Cold files are now read ahead, and the heap grows in huge pages; this run was not repeated with them. A quarter more work explains a backlog above 80% utilization. The 7 s without a commit (U29) did not recur, and stay unexplained.
+
+## Transfers on unequal machines
+
+Forty real machines had four transfers in 12 s of steady traffic. Forty simulated ones with up to 60% steal time, at 30,000/s unrouted, had five and four in two seeds. All were in the first 2 s, one for each set that spread its two groups.
+None followed in 18 s. The simulated steal time is constant, and caused no report of a slow node, so the real reports are not explained.
 
 ## Snapshots use idle time
 
@@ -13,7 +59,10 @@ They have ten nodes with a core each, 50,000 carts/s, and the data in memory. Ea
 | **One rate per node, which follows the idle time, and is at least 20 MiB/s** | 174, 84, 69, 80, 84 | 286 ms | 9.4 s |
 
 The seconds before the return had 90 to 190 ms. With the slower transfer, one leader finished a checkpoint meanwhile, discarded the log that followed the snapshot, and sent all four again.
-So a checkpoint during the first round now causes a second round, with only the new files. The cost is that a saturated group has three replicas for seconds longer, or minutes with a store of 10 GB.
+So a checkpoint during the first round now causes a second round, with only the new files. The cost is that a saturated group has three replicas for seconds longer, or by calculation minutes with a store of 10 GB.
+
+At 54,000/s the leaders were 92 to 95% busy before the return, with a p99 of 200 ms. It stayed at 230 to 320 ms for 5 s, and the cluster then overloaded until the load ended, although the leaders moved back after 8 s.
+One group's snapshots were still repeated there: a checkpoint after the transfer discards the log too.
 
 | Not built | Why |
 |---|---|
