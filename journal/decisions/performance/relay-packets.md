@@ -37,6 +37,9 @@ Simulated, four seeds; p99 in ms. Packets exclude Raft, and are the mean of the 
 With one seed each: a hub in the sender's own set, for all destinations, had 79,000 packets and a p99 of 75 ms. It would concentrate five nodes' traffic without combining any in a cluster of hundreds of leaders, so it was not built.
 Rounds of 6 ms, and relays from 1,000 direct messages a second, changed the packets by under 2%.
 
+With a zone cut off at 100,000/s, the p99 of its first second was 275 to 607 ms against 295 to 353 before, and that of the next two 86 to 168 ms against 92 to 240.
+A gateway still finds each dead relay by a timeout. The leader could name its live followers instead, which was not built.
+
 **The wrong guess** was that fewer packets lower the latency. Until a machine saturates, each wait for a round costs more than its packets did.
 
 ## What stands in the way of 1.3 times the routed p99

@@ -17,3 +17,15 @@ Cores are the nodes' CPU time over the measured interval. Each cell has the thre
 **Result.** The first load shows no cost, and the second at most 1 ms of p99. On two cores, the median p50 is 14.3 ms against 11.9 ms, which is outside the earlier build's range. Its cause is unknown.
 
 **Not measured.** Peak rates, holds, refunds, sales and failovers. The profile for the compiler's optimization is still that of 67b5aa4f.
+
+## The two cores again
+
+Both builds ran at the same time on two cores each of a shared machine, and then swapped cores. The later build is 4b6847b0. Cells are the median second's p50 in ms, and the cores.
+
+| Load | 67b5aa4f | Later |
+|---|---|---|
+| 24,000/s, logs in memory | 22.5, 12.2; 1.64, 1.53 | 23.0, 11.8; 1.62, 1.52 |
+| 28,000/s, logs on disk, no profile for the compiler | 32.1, 23.8; 1.64, 1.62 | 38.4, 24.4; 1.66, 1.66 |
+
+**No single cause was found.** Rounds, syncs and socket writes per second did not rise. The later build needs at most 2% more CPU time, and two profiles showed no new function above 1%, apart from
+changes of inlining. At 85% of the two cores, that can add a few ms, but one build's p50 also moved from 12 to 23 ms within a minute.
