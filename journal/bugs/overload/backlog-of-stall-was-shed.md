@@ -8,5 +8,6 @@
 
 **Tests.** `TestStallOfTwoSecondsShedsNothingWhileItsBacklogIsServed`. `TestCapacityBelowDemandAfterStallIsOverload` and `TestStallOfTwoSecondsAtStandardRateShedsNothing` (loadsim) passed before too.
 
-**What remains.** The sockets have their own rule, and it probably explains this: with simulated nodes at a third of their speed, a 2 s pause of the order nodes at 15,000/s sheds 5,882 attempts (6,783 before). At half of it, none. `TestPauseOfSlowNodesShedsCheckoutsAsExpected` shows it.
+**A second cause.** The sockets have their own rule, which gave a pause's backlog 250 ms. With simulated nodes at a third of their speed, a 2 s pause of the order nodes at 15,000/s still shed about 6,000 attempts.
+The backlog now has half of the pause's length, and three seeds shed none (`TestPauseOfSlowNodesShedsNothing`, `TestInputBacklogOfPauseMayTakeHalfOfItsLength`). An overload that begins with such a pause is shed up to 1 s later.
 The saturated disk was not tried again.
