@@ -5,6 +5,7 @@
 3. That follower gets its latest disk back. Its log is intact, but both manifests of its store of order-0 are corrupt.
 4. All five start from their latest disks, of which the other two with the order are empty (docs/operating/runbook.md).
 Expected: the cluster serves the order. The cluster is initialized by BINARY_67B5AA4F. --finalized runs `finalize-upgrade` first, and --control omits step 3.
+--unconfirmed stops the payment nodes during steps 2 and 3, so that the old disks do not learn of their rollback.
 """
 import concurrent.futures
 import glob
@@ -62,9 +63,12 @@ def find_violation(environment, is_control):
             file.write(b"\xff" * 8)
     latest_copy = copy_disks(cluster, cluster.order_nodes)
 
+    stopped_nodes = cluster.payment_nodes if "--unconfirmed" in sys.argv else []
+    problem = "unconfirmed" if stopped_nodes else "rolled_back"
+    cluster.kill_nodes(stopped_nodes)
     restore_disks(cluster, cluster.order_nodes, old_copy)
     cluster.start_nodes(cluster.order_nodes)
-    require_condition(wait_until(lambda: "rolled_back" in cluster.run_command("status")[1], 20), "rolled_back was not reported")
+    require_condition(wait_until(lambda: problem in cluster.run_command("status")[1], 20), f"{problem} was not reported")
     time.sleep(3)
     if not is_control:
         restore_disks(cluster, [follower], latest_copy)
@@ -74,7 +78,7 @@ def find_violation(environment, is_control):
     cluster.power_off_nodes(cluster.order_nodes)
     restore_disks(cluster, ["o4", "o5"] + [follower] * is_control, latest_copy)
     cluster.erase_disks([node for node in RUNNING_NODES if node != follower])
-    cluster.start_nodes(cluster.order_nodes)
+    cluster.start_nodes(cluster.order_nodes + stopped_nodes)
     status_code, _ = cluster.retry_request("GET", f"/v1/orders/{order['order_id']}", retry_timeout=25)
     print("with the latest disks,", "; ".join(describe_replica(cluster, node) for node in cluster.order_nodes))
     print("rolled_back is reported:", "rolled_back" in cluster.run_command("status")[1])

@@ -41,7 +41,8 @@ A peer with an older position has itself returned to older disks, which this gro
 **The log's end at version 1.** A released message is frozen so that 67b5aa4f can run beside this build, and these fields do not prevent that. It finds the trailer from the payload's end, reads six fields and ignores the rest.
 `TestPreviousReleaseExchangesCheckpoints` shows it with that binary, as the source and as the requester. The released golden value is unchanged: it is the request of a log whose last point is unknown, and the golden test still answers it.
 A separate message was rejected on paper: it could be lost or arrive after the request, and 67b5aa4f would have to ignore it just the same.
-`TestUnconfirmedOldDisksReplaceNoDetachedEntriesBeforeUpgradeEnds` failed before, and `unfinalized_checkpoint_erases_log.py` passed in one run.
+`TestUnconfirmedOldDisksReplaceNoDetachedEntriesBeforeUpgradeEnds` failed before. `unfinalized_checkpoint_erases_log.py` proved nothing at first: it waits for `rolled_back`, so it also passed without this fix.
+With `--unconfirmed`, it lost the order in 2 of 2 runs at 4b6847b0, and in 0 of 2 with the fix.
 
 **Cost.** One frame of about 20 bytes per repair request, and three fields in a checkpoint request.
 A detached member that runs 67b5aa4f gets no checkpoint while its set has a proven loss. N120 remains only if the source or that member still runs 67b5aa4f.
