@@ -30,6 +30,22 @@ The simulator showed up to six. An expiry with two lines left the first SKU's qu
 Two scans also grew with the backlog: every queue at each step of the participant (5% of the order nodes' samples in a collapse), and the suspended transactions every 10 ms (4%).
 A queue now keeps the range of its debits, and the second scan pauses in proportion to its length. Neither is among the 110 largest entries of the profile at 46,000/s.
 
+## One slow coordinator
+
+On [forty machines](../../experiments/performance/sale-on-forty-machines.md), 7 to 20% of the carts still waited for seconds. A generation ends with its slowest coordinator, and after 500 ms its queue counts as stalled and admits every credit.
+The queue's own estimate should have raised that timeout, but any short generation reset it. In the simulator, one coordinator with a tenth of the carts sent its batches later:
+
+| Option | 300 ms later: p99, ms; without an outcome | 450 ms | 700 ms |
+|---|---|---|---|
+| Before | 2,502 to 4,653; 0 to 152 | 4,518 to 4,903; 5 to 199 | 4,872 to 4,958; 69 to 563 |
+| **The longest generation of the queue counts** | 2,448 to 2,858; 0 | 3,397 to 3,499; 0 | 4,872 to 4,959; 69 to 187 |
+| No stall for 3 s, as a bound; a failed coordinator would block the SKU that long | 1,619 to 1,993; 0 | 1,975 to 2,896; 0 | 4,062 to 4,232; 10 to 29 |
+
+With fewer stalls, a queue whose carts also wait at other groups could hold back an expiry for 0.9 s: one was late in 2 of 14 seeds. Exempting the first batch changed nothing, so such a queue now never holds one back.
+It also keeps only its last generation: with the longest, one seed left 167 of 2,500 holds without an outcome.
+
+Even the bound is five times the delay. The buyers of a sold-out SKU with returning units wait for the slowest order group, whichever is their own.
+
 ## Designs that would remove a generation
 
 None was built, since each breaks a guarantee or is a new protocol.
@@ -43,5 +59,5 @@ None was built, since each breaks a guarantee or is a new protocol.
 
 **Cost.** An expiry can wait for another SKU's queue, up to its timeout, and its customer's next commit with it. If that commit has the last unit, the queue waits until then too.
 
-**Tests.** `TestExpiriesOfSeveralSKUsShareGenerations`, `TestSaleWithSlowVotesNeedsFewRetries` and `TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome`.
-`TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 90 ms.
+**Tests.** `TestExpiriesOfSeveralSKUsShareGenerations`, `TestSaleWithSlowVotesNeedsFewRetries`, `TestSlowCoordinatorLeavesNoCartWithoutOutcome` and `TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome`.
+`TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 120 ms.

@@ -21,19 +21,15 @@ type waitingExpiries struct {
 	prepares []*queuedPrepare
 	// deadline is the first end of a timeout.
 	deadline time.Time
-	// isShared means that one with other participants has waited here. Its reservations there delay other queues meanwhile,
-	// so this SKU's expiries wait neither for other SKUs nor beyond deadline.
-	isShared bool
 }
 
-func (e *waitingExpiries) add(queued *queuedPrepare, hasOtherParticipants bool) {
+func (e *waitingExpiries) add(queued *queuedPrepare) {
 	e.prepares, e.deadline = append(e.prepares, queued), message.GetEarlier(e.deadline, queued.queuedAt.Add(queued.timeout))
-	e.isShared = e.isShared || hasOtherParticipants
 }
 
 // mustDrain reports whether no expiry may pass the debits of q.
 func (q *prepareQueue) mustDrain(now time.Time) bool {
-	return !q.expiries.isShared && !q.undrainedSince.IsZero() && now.Sub(q.undrainedSince) >= maxDebitDelay
+	return !q.isShared && !q.undrainedSince.IsZero() && now.Sub(q.undrainedSince) >= maxDebitDelay
 }
 
 // getExpiryDeadline returns when q starts a batch although debits wait, or the zero time.
@@ -53,9 +49,9 @@ func (p *Participant) advanceExpiries(now time.Time) (hasChanged bool) {
 	isAwaited := func(q *prepareQueue) bool { return len(q.expiries.prepares) > 0 && !q.undrainedSince.IsZero() }
 	isBatchDue := slices.ContainsFunc(p.leader.queues, isDue) || !slices.ContainsFunc(p.leader.queues, isAwaited)
 	for _, q := range p.leader.queues {
-		if isBatchDue && !q.mustDrain(now) || q.expiries.isShared && q.undrainedSince.IsZero() {
+		if isBatchDue && !q.mustDrain(now) || q.isShared && q.undrainedSince.IsZero() {
 			waiting := q.expiries.prepares
-			q.expiries.prepares, q.expiries.deadline = nil, time.Time{}
+			q.expiries = waitingExpiries{}
 			for _, queued := range waiting {
 				if !queued.hasLeft() {
 					p.dequeuePrepare(queued, false)

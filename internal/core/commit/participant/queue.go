@@ -43,8 +43,11 @@ type prepareQueue struct {
 	drainTime time.Duration
 	// undrainedSince is the time from which debits have waited without a break, or the zero time.
 	undrainedSince time.Time
-	expiries       waitingExpiries
-	debits         debitRange
+	// isShared means that a prepare has waited here while it held or awaited another inventory group. The queues then delay
+	// each other, so this one's expiries wait neither for other SKUs nor beyond their deadline.
+	isShared bool
+	expiries waitingExpiries
+	debits   debitRange
 }
 
 // debitRange covers at least the debits of a queue. Its zero value covers none.
@@ -77,14 +80,18 @@ func (q *prepareQueue) getStallTimeout() time.Duration {
 
 // observeReservations distinguishes slow reservations from those in doubt. A generation that left the stock unchanged
 // gives no estimate: it may have ended by a timeout, and more of its kind would never exhaust the stock.
+// The longest one counts, because only some generations include a slow coordinator. In a shared queue a long one
+// is rather a wait in another queue, which a stall ends.
 func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *escrow.Row) {
 	row.TrackAge(now, serial, &row.Row, row.Exists)
 	if row.GetHeldSince().Equal(q.heldSince) {
 		return
 	}
-	q.drainTime = 0
+	if q.isShared {
+		q.drainTime = 0
+	}
 	if !q.heldSince.IsZero() && row.Quantity != q.heldQuantity {
-		q.drainTime = min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime)
+		q.drainTime = max(q.drainTime, min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime))
 	}
 	q.heldSince, q.heldQuantity = row.GetHeldSince(), row.Quantity
 }
@@ -185,8 +192,9 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 	if previous != nil {
 		pending.queued.queuedAt, pending.queued.isOverdue, pending.queued.hasMoved = previous.queuedAt, previous.isOverdue, true
 	}
+	q.isShared = q.isShared || prepare.HasPriority || prepare.QueueTimeout > 0 && !prepare.isExpiry()
 	if prepare.isExpiry() {
-		q.expiries.add(pending.queued, prepare.HasPriority)
+		q.expiries.add(pending.queued)
 		return q
 	}
 	q.debits.add(pending.queued)

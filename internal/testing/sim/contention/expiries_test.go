@@ -83,7 +83,7 @@ func TestSellOutOverSlowLinksDelaysExpiriesAsExpected(t *testing.T) {
 }
 
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
-	runHoldLoad(t, 2, 90*time.Millisecond, func(result holdLoadResult) {
+	runHoldLoad(t, 2, 120*time.Millisecond, func(result holdLoadResult) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
 	})
 }

@@ -28,7 +28,8 @@ func (r saleResult) getPercentile(percent int) time.Duration {
 }
 
 // runSale sends 500 carts/s for three SKUs of one inventory group. Most are holds of 1 or 2 s, so units keep returning.
-func runSale(t *testing.T, linkDelay time.Duration, check func(saleResult)) {
+// The batches of the first order group, which has a tenth of the carts, take batchDelay longer.
+func runSale(t *testing.T, linkDelay, batchDelay time.Duration, check func(saleResult)) {
 	const skuCount, cartCount, inventoryGroup = 3, 3000, layout.GroupID(2)
 	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *sim.Scenario) {
 		s := sim.NewSale(base)
@@ -40,23 +41,29 @@ func runSale(t *testing.T, linkDelay time.Duration, check func(saleResult)) {
 		s.RunFor(3 * time.Second)
 		result, prepared := saleResult{cartCount: cartCount}, map[string]bool{}
 		s.Network.Intercept = func(m message.Message) bool {
-			if _, items := sim.ParseBatch(m); m.To.Port == message.GetGroupPort(inventoryGroup) {
+			_, items := sim.ParseBatch(m)
+			if m.To.Port == message.GetGroupPort(inventoryGroup) {
 				for _, item := range items {
 					if item.Type == commit.PrepareItem {
 						prepared[fmt.Sprint(m.From.Port, item)] = true
 					}
 				}
 			}
-			return false
+			isDelayed := batchDelay > 0 && m.From.Port == message.GetGroupPort(0) && len(items) > 0
+			if isDelayed {
+				s.Schedule(batchDelay, s.NewPacket(m).Execute)
+			}
+			return isDelayed
 		}
 		for i := range cartCount {
 			var lines [][]byte
 			for _, index := range s.Random.Perm(skuCount)[:sim.DrawElement(s.Random, 1, 1, 1, 2)] {
 				lines = append(lines, skus[index])
 			}
-			cart, sentAt := s.NewCart(fmt.Append(nil, i), lines...), s.Now
+			customer := s.FindName(fmt.Sprint(i), min(layout.GroupID(i%10), 1))
+			cart, sentAt := s.NewCart(customer, lines...), s.Now
 			if s.DrawChance(75) {
-				cart = newHold(s, fmt.Append(nil, i), 1+s.Random.Int64N(2), lines...)
+				cart = newHold(s, customer, 1+s.Random.Int64N(2), lines...)
 			}
 			s.Send(cart).OnAnswer = func(*sim.Call) { result.latencies = append(result.latencies, s.Now-sentAt) }
 			s.RunFor(2 * time.Millisecond)
@@ -77,7 +84,7 @@ func runSale(t *testing.T, linkDelay time.Duration, check func(saleResult)) {
 // A decline without a wait takes about 13 link delays, and each generation of reservations up to 14 more.
 func TestExpiriesOfSeveralSKUsShareGenerations(t *testing.T) {
 	const linkDelay = 5 * time.Millisecond
-	runSale(t, linkDelay, func(result saleResult) {
+	runSale(t, linkDelay, 0, func(result saleResult) {
 		sim.RequireEqual("the number of outcomes", len(result.latencies), result.cartCount)
 		sim.RequireEqual("the number of late expiries", result.lateExpiryCount, 0)
 		if p99 := result.getPercentile(99); p99 > 45*linkDelay {
@@ -88,10 +95,16 @@ func TestExpiriesOfSeveralSKUsShareGenerations(t *testing.T) {
 
 // Votes take about as long here as on saturated nodes.
 func TestSaleWithSlowVotesNeedsFewRetries(t *testing.T) {
-	runSale(t, 40*time.Millisecond, func(result saleResult) {
+	runSale(t, 40*time.Millisecond, 0, func(result saleResult) {
 		sim.RequireEqual("the number of outcomes", len(result.latencies), result.cartCount)
 		if retryCount := result.prepareCount - result.cartCount - int(result.expiryCount); retryCount > result.cartCount/20 {
 			sim.Failf("many retries: %d carts made %d further attempts, expected at most 5%%", result.cartCount, retryCount)
 		}
+	})
+}
+
+func TestSlowCoordinatorLeavesNoCartWithoutOutcome(t *testing.T) {
+	runSale(t, 8*time.Millisecond, 450*time.Millisecond, func(result saleResult) {
+		sim.RequireEqual("the number of outcomes", len(result.latencies), result.cartCount)
 	})
 }
