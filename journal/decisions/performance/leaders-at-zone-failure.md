@@ -23,7 +23,7 @@ Five groups do balance the nodes, but their rounds cost what that gains. Three d
 ## The failover
 
 At 34,000/s the longest wait was 0.9 and 1.1 s. The logs and a trace cleared all suspects in replication: each group had one election, on its planned member, 0.18 to 0.23 s after the pause, and commits resumed within 50 ms of the last.
-No trace showed a wait for clock readings. But no `out_of_stock` was answered for another 0.3 s, and the slowest 1% spent 645 of 863 ms in earlier attempts. Expiries kept the sold-out SKUs undecided.
+So no attempt waited long for clock readings. But no `out_of_stock` was answered for another 0.3 s, and the slowest 1% spent 645 of 863 ms in earlier attempts. Expiries kept the sold-out SKUs undecided.
 Since they are reserved in one batch, the longest wait at 50,000/s was 489 and 944 ms.
 
 **Failed: followers apply later.** On a saturated thread, following replicas got one slice per iteration for up to 1 s, instead of half of the time. That should have lent a fifth of the core to a backlog.
@@ -46,7 +46,15 @@ Cold files are now read ahead, and the heap grows in huge pages; this run was no
 ## Transfers on unequal machines
 
 Forty real machines had four transfers in 12 s of steady traffic. Forty simulated ones with up to 60% steal time, at 30,000/s unrouted, had five and four in two seeds. All were in the first 2 s, one for each set that spread its two groups.
-None followed in 18 s. The simulated steal time is constant, and caused no report of a slow node, so the real reports are not explained.
+None followed in 18 s. The simulated steal time is constant, and caused no report of a slow node.
+
+The logs of a later sale on forty real machines, at 100,000/s with a zone cut, had more, because real steal time varies. Most reports of a slow node there changed no leader.
+
+| Finding | Change |
+|---|---|
+| The metadata group moved whenever a member's steal time crossed the bound of slowness, once three times in 0.3 s: 10 of all 25 transfers | It causes no load, so it now ignores speed. |
+| Just after the return, a very slow leader gave its group to a member that already led the other one, for 3 s. Probably the plan had chosen a returned member that had not yet reported its lag, and such a leader takes any better member at once. | None yet. A successor that is not planned and already leads should have to stay the best for 0.5 s. |
+| One set's backlog began in the cut, when one of its three survivors lost 0.8 of its 2 cores to steal time | None. Every commit needs that member, whoever leads. |
 
 ## Snapshots use idle time
 

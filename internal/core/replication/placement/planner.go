@@ -115,7 +115,8 @@ func (p *Planner) UpdatePlan(view *View) {
 // GetPreference takes an index of View.Groups, or a negative one for a group that causes no load.
 func (p *Planner) GetPreference(group, member int) Preference {
 	switch {
-	case group >= 0 && group < len(p.targets) && p.targets[group] == member:
+	case group < 0: // Speed gains it nothing, and each change of steal time would move it.
+	case group < len(p.targets) && p.targets[group] == member:
 		return Planned
 	case p.assignment.members[member].isVerySlow():
 		return VerySlow

@@ -292,6 +292,16 @@ func TestStealTimeCountsOnlyBeyondThatOfOtherMembers(t *testing.T) {
 	}
 }
 
+func TestSlownessMovesNoGroupWithoutLoad(t *testing.T) {
+	s := newTestSet(layout.Order)
+	s.load, s.stealRatios[0] = 0.38, 1
+	s.runFor(time.Minute)
+	s.expectLeaders(t, 1, 1)
+	if leader := s.selectLeader(0, -1); leader != 0 {
+		t.Errorf("member %d would lead the group without load, expected 0", leader)
+	}
+}
+
 func TestBusyInventoryLeaderIsAloneAfterAnyTwoFailures(t *testing.T) {
 	for first := range layout.ReplicaCount {
 		for second := range first + 1 {
