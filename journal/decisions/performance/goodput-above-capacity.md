@@ -32,6 +32,13 @@ That ended when the expiries of sold-out SKUs were reserved together. With both,
 
 The manual had blamed that spread on a silent leader.
 
+## `scenario overload`
+
+It is not shown to have improved. With 300,000 accounts and six cores for the generator, it committed 81% of a given 55,000/s before these changes. Later builds committed 91% of a measured 37,000/s, 28% of a measured 51,500/s,
+and 85% of a given 50,000/s. The median of a 429 was 266 ms before, and then 21, 121 and 85 ms. In the run with 28%, the leader had latencies of 500 to 1,000 ms with few requests in progress, and its own timers were up to 200 ms late.
+Other runs of both scenarios had such phases too, without steal time, and their cause was not found. First touches of memory are a guess.
+`perf` covered only the run with 85%, in which page faults took 1 to 5% of the two cores, the API 7 to 15%, checkpoints and merges 2 to 12%, and idling 1 to 7%.
+
 ## What failed
 
 | Attempt or guess | Result |
