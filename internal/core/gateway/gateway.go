@@ -187,6 +187,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		for query := range rpc.ReadWaitQueries(&reader) {
 			g.answerWaitQuery(query)
 		}
+	case message.WaitReplies:
+		g.forwardWaitReplies(&reader)
 	case message.LeaderHint:
 		group, isChanged := g.tracker.ReceiveHint(&reader)
 		if isChanged {
@@ -304,7 +306,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	if header.ReachesParticipants && response.Code == schema.OK && p.priority >= admission.Write {
 		group.availableAt = g.now
 	}
-	if header.NeedsRelay {
+	if header.NeedsRelay || g.now < group.relay.until && g.round.isCongested() {
 		group.relay.until = g.now + relayDuration
 	}
 	if response.Code == schema.Overloaded || response.Code == schema.Throttled {
@@ -366,7 +368,7 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	g.requester.Flush()
 	g.answerProbedQueries()
 	g.waitSender.Flush()
-	if g.round.latency < minRelayHoldLatency {
+	if !g.round.isCongested() {
 		g.flushRelayTraffic(now)
 	}
 	g.publishedCount.Store(int64(g.pendingCount))

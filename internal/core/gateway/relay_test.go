@@ -38,7 +38,7 @@ func newRelayFixture(self layout.NodeID, groupCount int) *relayFixture {
 	f.Gateway = New(newSetLayout(groupCount), message.Outbox{
 		Self: message.Address{Node: self, Port: message.GatewayPort}, Sender: senderFunc(func(m message.Message) { f.sent = append(f.sent, m) }),
 	}, rand.New(rand.NewPCG(1, 1)))
-	f.groups[0].relay.until, f.round.latency = time.Hour, 2*minRelayHoldLatency
+	f.groups[0].relay.until, f.round.latency = time.Hour, 2*minCongestedLatency
 	return f
 }
 
@@ -95,6 +95,9 @@ func TestMessagesOfSlowRelayedCallsLeaveOnlyInRounds(t *testing.T) {
 	origin := newRelayFixture(layout.ReplicaCount, 1)
 	origin.submitCheckout(0)
 	request := origin.takeRound(t, message.Requests)[0]
+	if interval := origin.GetRoundDeadline().Sub(relayTestTime); interval <= maxRoundInterval {
+		t.Errorf("the round lasts %v, expected more than %v", interval, maxRoundInterval)
+	}
 	relay := newRelayFixture(request.To.Node, 1)
 	relay.Receive(relayTestTime, request)
 	forwarded := relay.takeRound(t, message.Requests)[0]
@@ -103,14 +106,29 @@ func TestMessagesOfSlowRelayedCallsLeaveOnlyInRounds(t *testing.T) {
 	queries, responder := rpc.NewWaitSender(leader), rpc.NewResponder(leader)
 	_, reader := forwarded.Open()
 	for received := range rpc.ReadRequests(forwarded.From.Node, &reader) {
-		queries.SendQuery(received.Caller, leader.Self, nil)
+		queries.SendQuery(received.Caller, leader.Self, []byte("token"))
 		responder.RespondCode(received.Caller, schema.OK)
 	}
 	queries.Flush()
 	origin.Receive(relayTestTime, relay.takeRound(t, message.WaitQueries)[0])
-	origin.takeRound(t, message.WaitReplies)
+	relay.Receive(relayTestTime, origin.takeRound(t, message.WaitReplies)[0])
+	reply := relay.takeRound(t, message.WaitReplies)[0]
+	_, reader = reply.Open()
+	replyCount := 0
+	for token, isWaiting := range rpc.ReadWaitReplies(&reader) {
+		if replyCount++; reply.To != leader.Self || string(token) != "token" || !isWaiting {
+			t.Errorf("%v got the token %q with isWaiting %t, expected %v, its token and true", reply.To, token, isWaiting, leader.Self)
+		}
+	}
+	if replyCount != 1 {
+		t.Errorf("the relay forwarded %d replies, expected 1", replyCount)
+	}
 	responder.Flush(relayTestTime)
-	relay.takeRound(t, message.Responses)
+	response := relay.takeRound(t, message.Responses)[0]
+	origin.groups[0].relay.until = time.Millisecond
+	if origin.Receive(relayTestTime, response); origin.groups[0].relay.until != relayDuration {
+		t.Errorf("the route ends at %v, expected a renewal until %v", origin.groups[0].relay.until, relayDuration)
+	}
 
 	relay.round.latency = 0
 	origin.submitCheckout(0)

@@ -20,9 +20,12 @@ const (
 	latencyDecayRounds = 64
 )
 
-// From minRelayHoldLatency on, the responses, wait queries and wait replies of relayed calls wait for a round too. That saves
-// a fifth of a large cluster's packets, but adds about 4 ms (journal/decisions/performance/relay-packets.md).
-const minRelayHoldLatency = 50 * time.Millisecond
+// From minCongestedLatency on, packets cost more time than waits do. A gateway then stays with its relays, all messages of
+// relayed calls pass the relay and wait for a round, and those rounds are longer (journal/decisions/performance/relay-packets.md).
+const (
+	minCongestedLatency       = 50 * time.Millisecond
+	congestedRoundsPerLatency = 7
+)
 
 var _ message.Batcher = (*Gateway)(nil)
 
@@ -32,8 +35,10 @@ type round struct {
 	// waitSender is for calls that pass a relay. hasRelayTraffic means that it or Gateway.responder has messages.
 	waitSender      *rpc.WaitSender
 	hasRelayTraffic bool
-	recorder        *trace.Recorder
-	port            message.Port
+	// hasRelayedCall means that the next round has a call to or from a relay.
+	hasRelayedCall bool
+	recorder       *trace.Recorder
+	port           message.Port
 	// number is that of the last round, of which awaitedCount calls are unanswered. heldCount calls are in the next.
 	number                  uint64
 	awaitedCount, heldCount int
@@ -56,6 +61,7 @@ func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
 		r.removeCall(p)
 		p.roundNumber = r.number + 1
 		r.heldCount++
+		r.hasRelayedCall = r.hasRelayedCall || p.isRelayed || p.submission.origin != nil
 		if id := r.recorder.SampleRequest(p.call.Request); id != 0 {
 			r.recorder.Record(trace.Event{Kind: trace.CallHeld, CheckoutID: id, Peer: uint16(r.port), Number: p.roundNumber})
 		}
@@ -85,6 +91,8 @@ func (g *Gateway) flushRelayTraffic(now time.Time) bool {
 	return true
 }
 
+func (r *round) isCongested() bool { return r.latency >= minCongestedLatency }
+
 func (r *round) removeCall(p *pendingCall) {
 	if p.roundNumber == r.number && r.number > 0 {
 		r.awaitedCount--
@@ -102,6 +110,10 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	r.recorder.Record(trace.Event{Kind: trace.GatewayRoundStarted, Peer: uint16(r.port), Number: r.number})
 	r.requester.Flush()
 	interval := min(max(r.latency/roundsPerLatency, minRoundInterval), maxRoundInterval)
+	if r.hasRelayedCall && r.isCongested() {
+		interval = min(r.latency/congestedRoundsPerLatency, message.RoundTimeout)
+	}
+	r.hasRelayedCall = false
 	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(interval)
 	r.latency -= r.latency / latencyDecayRounds
 	return true

@@ -6,7 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 const probePollInterval = time.Millisecond
@@ -38,6 +41,10 @@ type probedQuery struct {
 func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 	p := g.findPending(query.RequestID)
 	if p != nil && p.submission.origin != nil {
+		if g.round.isCongested() { // The reply then shares the packets of requests, instead of reaching the leader alone.
+			token := codec.AppendUint(codec.AppendUint(nil, uint64(query.ReplyTo.Node)), uint64(query.ReplyTo.Port))
+			query.Token, query.ReplyTo = codec.AppendBytes(token, query.Token), message.Address{Node: g.self, Port: g.round.port}
+		}
 		g.selectWaitSender(p).SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
 		return
 	}
@@ -49,6 +56,18 @@ func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 		}
 	}
 	g.sendWaitReply(query, p)
+}
+
+// forwardWaitReplies takes the replies to queries in whose tokens answerWaitQuery has put the leader's address.
+func (g *Gateway) forwardWaitReplies(reader *codec.Reader) {
+	for encoded, isWaiting := range rpc.ReadWaitReplies(reader) {
+		token := codec.NewReader(encoded)
+		query := rpc.WaitQuery{ReplyTo: message.Address{Node: layout.NodeID(token.ReadUint()), Port: message.Port(token.ReadUint())}, Token: token.ReadBytes()}
+		if token.Err() == nil {
+			g.round.hasRelayTraffic = true
+			g.round.waitSender.SendReply(query, isWaiting)
+		}
+	}
 }
 
 // sendWaitReply takes nil if the client is not known to wait.

@@ -42,6 +42,20 @@ A gateway still finds each dead relay by a timeout. The leader could name its li
 
 **The wrong guess** was that fewer packets lower the latency. Until a machine saturates, each wait for a round costs more than its packets did.
 
+## Machines that packets saturate
+
+Real machines then showed that regime: at 50,000 retail carts/s, before any of this, the p50 was 76 to 87 ms, followers had 24,800 segments/s and leaders 42,000, and steal time grew with them.
+So from the same 50 ms on, three more rules apply. Simulated with equal machines, 62 µs per packet in the tunnel and 45 per write, at 55,000/s; p50 / p99 in ms of the second 1.5 s, four seeds:
+
+| Design | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The one above | 132 / 1,344 | 227 / 1,427 | 54 / 118 | 66 / 1,346 |
+| A gateway stays with its relay, and liveness replies return through it | 59 / 1,140 | 56 / 252 | 49 / 110 | 61 / 924 |
+| **That, and rounds with relayed calls last a seventh of the latency, up to 12 ms** | 53 / 759 | 85 / 1,275 | 52 / 132 | 54 / 191 |
+
+The first two spare the leader, which otherwise keeps 3,000 direct messages a second and gets each reply alone. They were not measured apart. The results are noisy, and none is from real machines.
+At 42 µs per packet the latency mostly stays below 50 ms, and the three designs do not differ. The waits are part of the measured latency, so a cluster just below 50 ms can stay in this mode after a peak.
+
 ## What stands in the way of 1.3 times the routed p99
 
 In the first seed, routed traffic has a p99 of 36 ms at 50,000/s, and 47 ms once half of it is declined, which takes a third round. That is the whole allowance before any forwarding.
