@@ -27,22 +27,29 @@ The simulator showed up to six. An expiry with two lines left the first SKU's qu
 - **B's first version hung the simulator.** It cleared the mark on each visit, and a cart with two SKUs moved between their queues forever.
 - Expiries with several inventory groups first lost their exemption from `maxDebitDelay`, and nine were late in `TestHoldsOfSeveralSoldOutSKUsExpireOnTime`.
 
+Ending the round at once for a queued attempt's commit, both its log entry and its decision, was switched every second on real processes at 40,000/s. In two runs the mean p99 of 200 ms intervals was 108 and 106 ms with it, and 105 and 102 without. The p50 rose by 4 ms.
+
 Two scans also grew with the backlog: every queue at each step of the participant (5% of the order nodes' samples in a collapse), and the suspended transactions every 10 ms (4%).
 A queue now keeps the range of its debits, and the second scan pauses in proportion to its length. Neither is among the 110 largest entries of the profile at 46,000/s.
 
 ## One slow coordinator
 
 On [forty machines](../../experiments/performance/sale-on-forty-machines.md), 7 to 20% of the carts still waited for seconds. A generation ends with its slowest coordinator, and after 500 ms its queue counts as stalled and admits every credit.
-The queue's own estimate should have raised that timeout, but any short generation reset it. In the simulator, one coordinator with a tenth of the carts sent its batches later:
+In the simulator, one coordinator with a tenth of the carts sent its batches later:
 
 | Option | 300 ms later: p99, ms; without an outcome | 450 ms | 700 ms |
 |---|---|---|---|
 | Before | 2,502 to 4,653; 0 to 152 | 4,518 to 4,903; 5 to 199 | 4,872 to 4,958; 69 to 563 |
-| **The longest generation of the queue counts** | 2,448 to 2,858; 0 | 3,397 to 3,499; 0 | 4,872 to 4,959; 69 to 187 |
+| The stall timeout follows the queue's longest generation, not its last (3b07b13a) | 2,448 to 2,858; 0 | 3,397 to 3,499; 0 | 4,872 to 4,959; 69 to 187 |
 | No stall for 3 s, as a bound; a failed coordinator would block the SKU that long | 1,619 to 1,993; 0 | 1,975 to 2,896; 0 | 4,062 to 4,232; 10 to 29 |
+| **A debit is overdue after 500 ms, whatever the stall timeout** | 2,128 to 2,728; 0 | 3,292 to 4,100; 2 to 8 | |
 
-With fewer stalls, a queue whose carts also wait at other groups could hold back an expiry for 0.9 s: one was late in 2 of 14 seeds. Exempting the first batch changed nothing, so such a queue now never holds one back.
-It also keeps only its last generation: with the longest, one seed left 167 of 2,500 holds without an outcome.
+**The longest generation was the wrong guess, and is reverted.** In the second run on forty machines, a quarter of all carts, the hot SKU's share, then waited for 20 s. By the code, a stall timeout above the coordinators' 1 s
+marks no debit as overdue, so the last units pass from one aborted attempt to the next; the old estimate had ended that by falling to 0. It also [made holds expire late](../../bugs/commit/batched-expiries-were-late.md).
+Its test required all outcomes at 450 ms, and now does at 300 ms. `TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected` shows the rest.
+
+Queues whose carts also wait at other groups keep the old age. With 500 ms, 4 of 12 seeds left over 5% of the holds without an outcome in `TestHoldsOfSeveralSoldOutSKUsExpireOnTime`.
+Such a queue also never holds back an expiry: one was late in 2 of 14 seeds, and exempting only the first batch changed nothing.
 
 Even the bound is five times the delay. The buyers of a sold-out SKU with returning units wait for the slowest order group, whichever is their own.
 
@@ -57,7 +64,7 @@ None was built, since each breaks a guarantee or is a new protocol.
 | Commit an expiry and its taker in one log entry | Works only at one coordinator and for one line. The remaining credits would still keep the SKU undecided. |
 | Never queue credits, and judge each debit at its position in the log | Reads would wait for queued debits, and priorities would conflict with positions. Every debit would wait for two whole generations. |
 
-**Cost.** An expiry can wait for another SKU's queue, up to its timeout, and its customer's next commit with it. If that commit has the last unit, the queue waits until then too.
+**Cost.** An expiry can wait for another SKU's queue, up to its timeout.
 
 **Tests.** `TestExpiriesOfSeveralSKUsShareGenerations`, `TestSaleWithSlowVotesNeedsFewRetries`, `TestSlowCoordinatorLeavesNoCartWithoutOutcome` and `TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome`.
 `TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 120 ms.

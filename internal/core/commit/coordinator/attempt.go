@@ -147,6 +147,7 @@ func (l *leader) ContinueVoting(voting *twophase.Attempt) {
 	case result == twophase.Queued && scheduler.MayWait(voting):
 		t.ReleaseAdmission()
 		a.RestartTimeout(l.now)
+		l.scheduler.ObserveWait(voting)
 	default:
 		t.RecordContention(t.MayAwaitCount() && l.limits.AwaitRunningCount(&a.limitCheck))
 		l.ConcludeAttempt(l.now, voting, twophase.AbortCode)

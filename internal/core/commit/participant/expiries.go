@@ -20,16 +20,20 @@ const maxDebitDelay = 700 * time.Millisecond
 type waitingExpiries struct {
 	prepares []*queuedPrepare
 	// deadline is the first end of a timeout.
-	deadline time.Time
+	firstQueuedAt, deadline time.Time
 }
 
 func (e *waitingExpiries) add(queued *queuedPrepare) {
 	e.prepares, e.deadline = append(e.prepares, queued), message.GetEarlier(e.deadline, queued.queuedAt.Add(queued.timeout))
+	e.firstQueuedAt = message.GetEarlier(e.firstQueuedAt, queued.queuedAt)
 }
 
-// mustDrain reports whether no expiry may pass the debits of q.
+// mustDrain reports whether no expiry may pass the debits of q. As for other credits, that ends once an expiry is the
+// oldest and has waited for drainTime, because a queue whose debits keep aborting never drains.
 func (q *prepareQueue) mustDrain(now time.Time) bool {
-	return !q.isShared && !q.undrainedSince.IsZero() && now.Sub(q.undrainedSince) >= maxDebitDelay
+	first := q.expiries.firstQueuedAt
+	isOldest := !first.IsZero() && first.Before(q.debits.firstQueuedAt) && now.Sub(first) >= q.drainTime
+	return !isOldest && !q.isShared && !q.undrainedSince.IsZero() && now.Sub(q.undrainedSince) >= maxDebitDelay
 }
 
 // getExpiryDeadline returns when q starts a batch although debits wait, or the zero time.

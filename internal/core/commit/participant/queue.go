@@ -80,18 +80,14 @@ func (q *prepareQueue) getStallTimeout() time.Duration {
 
 // observeReservations distinguishes slow reservations from those in doubt. A generation that left the stock unchanged
 // gives no estimate: it may have ended by a timeout, and more of its kind would never exhaust the stock.
-// The longest one counts, because only some generations include a slow coordinator. In a shared queue a long one
-// is rather a wait in another queue, which a stall ends.
 func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *escrow.Row) {
 	row.TrackAge(now, serial, &row.Row, row.Exists)
 	if row.GetHeldSince().Equal(q.heldSince) {
 		return
 	}
-	if q.isShared {
-		q.drainTime = 0
-	}
+	q.drainTime = 0
 	if !q.heldSince.IsZero() && row.Quantity != q.heldQuantity {
-		q.drainTime = max(q.drainTime, min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime))
+		q.drainTime = min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime)
 	}
 	q.heldSince, q.heldQuantity = row.GetHeldSince(), row.Quantity
 }
@@ -299,6 +295,11 @@ func (p *Participant) reportStall(q *prepareQueue) {
 // pass from one aborted attempt to the next, for as long as prepares arrive. They stay behind all others, since most then get a No without a retry.
 func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *escrow.Row) {
 	freeQuantity := p.getFreeQuantity(q, row)
+	// A slow generation lengthens no coordinator's timeout. In a shared queue, seniority is what completes a cart.
+	overdueAge := commit.MinStallTimeout
+	if q.isShared {
+		overdueAge = q.getStallTimeout()
+	}
 	var laterQuantity int64
 	for i := len(q.prepares) - 1; i >= 0 && freeQuantity > 0; i-- {
 		queued := q.prepares[i]
@@ -307,7 +308,7 @@ func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *esc
 		}
 		switch {
 		case !queued.mayTake(freeQuantity):
-		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, q.getStallTimeout()):
+		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, overdueAge):
 			queued.isOverdue = true
 		default:
 			laterQuantity = min(laterQuantity+queued.Amount, freeQuantity)

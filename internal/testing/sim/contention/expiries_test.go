@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
@@ -85,5 +87,62 @@ func TestSellOutOverSlowLinksDelaysExpiriesAsExpected(t *testing.T) {
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
 	runHoldLoad(t, 2, 120*time.Millisecond, func(result holdLoadResult) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
+	})
+}
+
+func requireTimelyExpiries(s *sim.Sale, minCount uint64) {
+	var expiryCount, lateCount uint64
+	for group := range layout.GroupID(2) {
+		status := s.GetLeader(group).GetStatus(group)
+		expiryCount, lateCount = expiryCount+status.ExpiredHolds, lateCount+status.LateExpiries
+	}
+	sim.RequireEqual("whether the holds have expired", expiryCount >= minCount, true)
+	sim.RequireEqual("the number of late expiries", lateCount, 0)
+}
+
+// Each cart reserves the last unit, and is then declined for its purchase limit.
+func TestHoldExpiresBehindQueueThatNeverDrains(t *testing.T) {
+	const shopperCount = 60
+	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *sim.Scenario) {
+		s := sim.NewSale(base)
+		sku := s.CreateFreeSKU([]byte("hot"), shopperCount+2, 1)
+		for i := range shopperCount {
+			s.AwaitOutcome(s.Send(s.NewCart(fmt.Append(nil, i), sku)), schema.OK)
+		}
+		s.LinkDelay = 10 * time.Millisecond
+		s.AwaitHold(newHold(s, []byte("holder"), 3, sku))
+		endAt := s.Now + 5*time.Second
+		var sendCart func(customer []byte)
+		sendCart = func(customer []byte) {
+			if s.Now < endAt {
+				s.Send(s.NewCart(customer, sku)).OnAnswer = func(*sim.Call) { sendCart(customer) }
+			}
+		}
+		for i := range shopperCount {
+			s.Schedule(s.DrawDuration(time.Second), func() { sendCart(fmt.Append(nil, i)) })
+		}
+		s.RunFor(5*time.Second + gateway.DefaultTimeout)
+		requireTimelyExpiries(s, 1)
+	})
+}
+
+// The expiry waits for a queue that a unit in doubt keeps from draining.
+func TestCustomersCommitPassesItsQueuedExpiry(t *testing.T) {
+	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *sim.Scenario) {
+		s := sim.NewSale(base)
+		hot, other := s.CreateFreeSKU([]byte("hot"), 2, schema.NoPurchaseLimit), s.CreateFreeSKU([]byte("other"), 1, schema.NoPurchaseLimit)
+		customer := s.FindName("customer", 1)
+		s.AwaitHold(newHold(s, customer, 2, hot))
+		s.RunFor(1900 * time.Millisecond)
+		s.HoldMessages(func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(0) && sim.HasItem(m, commit.CommitItem) && m.To.Port == message.GetGroupPort(2)
+		})
+		s.AwaitOutcome(s.Send(s.NewCart(s.FindName("first", 0), hot)), schema.OK)
+		s.Send(s.NewCart(s.FindName("second", 1), hot))
+		s.RunFor(300 * time.Millisecond)
+		s.Submit(s.NewCart(customer, other), 0)
+		s.RequireAnswers(80 * time.Millisecond)
+		s.RunFor(time.Second)
+		requireTimelyExpiries(s, 1)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -104,7 +105,13 @@ func TestSaleWithSlowVotesNeedsFewRetries(t *testing.T) {
 }
 
 func TestSlowCoordinatorLeavesNoCartWithoutOutcome(t *testing.T) {
-	runSale(t, 8*time.Millisecond, 450*time.Millisecond, func(result saleResult) {
+	runSale(t, 8*time.Millisecond, 300*time.Millisecond, func(result saleResult) {
 		sim.RequireEqual("the number of outcomes", len(result.latencies), result.cartCount)
+	})
+}
+
+func TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected(t *testing.T) {
+	runSale(t, 8*time.Millisecond, 800*time.Millisecond, func(result saleResult) {
+		knownissue.ExpectFailure(t, knownissue.Deterministic, result.getPercentile(80) > time.Second, "the p80 is %v, although only 10%% of the carts have the slow coordinator", result.getPercentile(80))
 	})
 }

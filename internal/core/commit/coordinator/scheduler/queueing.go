@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // An inventory group queues a prepare behind a fixed set of reservations (participant/queue.go). Contention for a SKU
@@ -37,6 +39,37 @@ func MayWait(a *twophase.Attempt) bool {
 		}
 	}
 	return !mustYieldToSuccessor(a)
+}
+
+// ObserveWait follows each MayWait that is true.
+func (s *Scheduler) ObserveWait(a *twophase.Attempt) {
+	if a.CreditTimeout > 0 && a.HasSuccessor() {
+		s.followedExpiries = append(s.followedExpiries, a.Sequence)
+	}
+}
+
+// abortBlockingExpiries lets a customer's next commit pass a queued expiry, whose queue may wait for that commit's
+// reservation. An expiry stays if its timeout ends before a retry could reach the queue.
+func (s *Scheduler) abortBlockingExpiries(now time.Time) {
+	var blocking []uint64
+	s.followedExpiries = slices.DeleteFunc(s.followedExpiries, func(sequence uint64) bool {
+		a := s.attempts.FindVoting(sequence)
+		if a == nil || !a.HasTimeForRetry(now) {
+			return true
+		}
+		for successor := range a.ListSuccessors() {
+			if successor.GetPhase() == twophase.Concluded && successor.Code == schema.OK {
+				blocking = append(blocking, sequence)
+				return true
+			}
+		}
+		return false
+	})
+	for _, sequence := range blocking {
+		if a := s.attempts.FindVoting(sequence); a != nil {
+			s.host.ConcludeAttempt(now, a, twophase.AbortCode)
+		}
+	}
 }
 
 // IsQueueTimeout reports whether vote ends a wait in a queue that was not known to be stalled. As after the attempt's own

@@ -59,6 +59,8 @@ type Scheduler struct {
 	// expiryScanAt is when expireTransactions next visits suspended and parked.
 	expiryScanAt time.Time
 
+	// followedExpiries has the sequences of the queued expiries that have a successor.
+	followedExpiries []uint64
 	// exclusive and searching have the transactions that block all others with their owner's hash.
 	exclusive, searching hashmap.Map[Transaction]
 	contendedRows        hashmap.Map[contendedRow]
@@ -234,6 +236,7 @@ func (s *Scheduler) StartUnblocked(now time.Time) {
 // Sweep must run every twophase.SweepInterval while NeedsSweep is true.
 func (s *Scheduler) Sweep(now time.Time) {
 	s.expireTransactions(now)
+	s.abortBlockingExpiries(now)
 	s.removeUncontendedRows()
 }
 

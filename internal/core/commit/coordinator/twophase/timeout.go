@@ -76,6 +76,11 @@ func (a *Attempt) EstimateQueueWait() time.Duration {
 	return queueLatencyFactor * a.EstimateVoteLatency()
 }
 
+// HasTimeForRetry reports whether an abort and another vote would end within the CreditTimeout of a.
+func (a *Attempt) HasTimeForRetry(now time.Time) bool {
+	return now.Sub(a.startedAt)+latencyFactor*a.EstimateVoteLatency() < a.CreditTimeout
+}
+
 // RestartTimeout follows each step of a, so that no number of stages and queues uses up the time of the next one.
 func (a *Attempt) RestartTimeout(now time.Time) { a.progressAge = now.Sub(a.startedAt) }
 
