@@ -77,10 +77,18 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/performance
 
+- [A new leader's cold files](decisions/performance/cold-files.md)
+- [The expiries of all SKUs are reserved in one batch](decisions/performance/expiry-batches.md)
 - [What forwarding costs](decisions/performance/forwarding.md)
+- [Goodput above the capacity](decisions/performance/goodput-above-capacity.md)
+- [Huge pages for the heap's growth, and for the buffers' buckets](decisions/performance/heap-huge-pages.md)
+- [Where leaders are at the loss and the return of a zone](decisions/performance/leaders-at-zone-failure.md)
 - [Libraries](decisions/performance/libraries.md) (superseded)
 - [Rounds that overlap](decisions/performance/overlapping-rounds.md)
 - [Batch intervals](decisions/performance/pacing.md)
+- [Raft runs between the steps of a long iteration](decisions/performance/raft-between-steps.md)
+- [Chunks in blocks of records](decisions/performance/record-chunks.md)
+- [The packets of unrouted traffic](decisions/performance/relay-packets.md)
 - [Rounds](decisions/performance/rounds.md)
 - [Event loops that share a thread](decisions/performance/runtime.md)
 - [A decline takes three rounds, with its witness](decisions/performance/sell-out-latency.md)
@@ -173,10 +181,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Busy leaders](experiments/performance/busy-leaders.md)
 - [The cost of the fixes since 67b5aa4f](experiments/performance/cost-of-fixes-since-67b5aa4f.md)
 - [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
+- [The order groups' CPU time in a sale](experiments/performance/cost-of-holds-in-a-sale.md)
 - [CPU per checkout](experiments/performance/cpu-cost.md)
 - [Figures of earlier builds](experiments/performance/earlier-figures.md)
 - [Fan-in at leaders](experiments/performance/fan-in.md)
+- [The fixed cost of rounds](experiments/performance/fixed-cost-of-rounds.md)
 - [Forty machines of 2 cores](experiments/performance/forty-machines.md)
+- [The gateway, HTTP and the client in a sale](experiments/performance/gateway-and-client-in-a-sale.md)
 - [The generator at 600,000 checkouts/s](experiments/performance/generator-cost.md)
 - [A hundred machines of 2 cores](experiments/performance/hundred-machines.md)
 - [The order leader at 600,000 checkouts/s](experiments/performance/order-leader-2.md)
@@ -185,6 +196,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Did leader placement make an overload worse?](experiments/performance/overload-after-placement.md)
 - [The retail mix and the sell-out at their target rates](experiments/performance/retail-and-sell-out.md)
 - [A sale during the loss of a zone](experiments/performance/sale-in-zone-failure.md)
+- [A sale on forty machines](experiments/performance/sale-on-forty-machines.md)
 - [Scaling out](experiments/performance/scaling.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 - [Peak rates that short runs held were not sustained (open)](experiments/performance/sustained-peaks.md)
@@ -192,6 +204,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Three runs of five workloads](experiments/performance/three-runs-of-five-workloads.md)
 - [Ten nodes on two cores](experiments/performance/two-cores.md)
 - [Where a checkout's time goes](experiments/performance/where-the-time-goes.md)
+- [The bytes of two minutes at 350,000 checkouts/s](experiments/performance/written-bytes.md)
 
 ### experiments/replication
 
@@ -357,6 +370,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An adjustment's `out_of_stock` appeared after the restock that ended its cause](bugs/commit/adjustment-declined-after-restock.md)
 - [The read of an adjustment's key was not linearizable with its SKU](bugs/commit/adjustment-key-read-missed-commit.md)
 - [A customer's batch ran one round trip at a time](bugs/commit/alternating-stages-serialized-batch.md)
+- [Expiries that waited for a batch were late](bugs/commit/batched-expiries-were-late.md)
 - [Carts that spanned inventory groups livelocked at a sell-out](bugs/commit/bundle-livelock.md)
 - [After a burst, bundles behind a unit in doubt kept all stock of their other SKU](bugs/commit/burst-of-bundles-kept-other-sku.md)
 - [Checkouts of a few busy customers starve on scarce funds and stock](bugs/commit/busy-customers-checkouts-starved.md)
@@ -567,7 +581,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A leader that reached one follower kept leading, and stopped all checkouts](bugs/replication/relayed-leader-kept-leading.md)
 - [A saturated leader was replaced during one long iteration](bugs/replication/saturated-leader-silence.md)
 - [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
-- [Saturation hides a slow leader (open)](bugs/replication/saturation-hid-slow-leader.md)
+- [Saturation hides a slow leader](bugs/replication/saturation-hid-slow-leader.md)
 - [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
 - [Planned restarts of a zone failed `PATCH` and bulk creation (N166)](bugs/replication/zone-stop-failed-unkeyed-writes.md)
 
