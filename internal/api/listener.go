@@ -85,7 +85,7 @@ func (l *listener) acceptConnections() {
 				_ = socket.Close()
 			} else {
 				l.addConnection(socket, config)
-				if config != nil && needsSlowHandshakes(l.server.workers, controller.backlog < maxBacklog) {
+				if config != nil && needsSlowHandshakes(l.server.workers, controller.backlog < maxBacklog) && l.server.pacer.allowPacing(time.Now()) {
 					time.Sleep(stormHandshakeInterval)
 				}
 			}

@@ -85,6 +85,8 @@ type Options struct {
 	ListGenerations func() []uint32
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
+	// IsCPUContended reports whether those cores are saturated. One goroutine calls it. If it is nil, handshakes are never paced.
+	IsCPUContended func(now time.Time) bool
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
 	EnableFaultInjection bool
 	// CaptureTrace starts Recorder, which can be nil, and stops it at the end of its context.
@@ -131,6 +133,7 @@ type Server struct {
 	// successors maps a layout.GroupID to its *successorState.
 	successors sync.Map
 	handshakes handshakeSet
+	pacer      handshakePacer
 	timeouts   timeouts
 	isStopping atomic.Bool
 	// stopped is closed when the listener has closed.
@@ -171,7 +174,7 @@ func newServer(options Options) (*Server, error) {
 		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations, revokedTokens: options.RevokedTokens,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
-		recorder: options.Recorder, captureTrace: options.CaptureTrace,
+		recorder: options.Recorder, captureTrace: options.CaptureTrace, pacer: handshakePacer{isCPUContended: options.IsCPUContended},
 		loops: options.Loops, handshakes: handshakeSet{slots: make(chan struct{}, maxHandshakeCount)},
 	}
 	if s.logger == nil {

@@ -13,6 +13,8 @@ import (
 const (
 	// stormHandshakeInterval separates the handshakes while writes queue and clients time out.
 	stormHandshakeInterval = 10 * time.Millisecond
+	// Pacing lasts up to maxPacingDuration, and starts again only after its conditions were absent for pacingResetInterval.
+	maxPacingDuration, pacingResetInterval = 4 * time.Second, 3 * time.Second
 	// minWriteQueueDelay is the mean latency above the base at which writes count as queued.
 	minWriteQueueDelay = 100 * time.Millisecond
 	// The base rises by 1/baseDriftDivisor of the elapsed time, so that a lasting latency, such as a slow disk's, gets its connections.
@@ -63,4 +65,23 @@ func needsSlowHandshakes(workers []*worker, isAcceptQueueShort bool) bool {
 	return slices.ContainsFunc(workers, func(w *worker) bool {
 		return w.writeDelay.isQueueing.Load() && (isAcceptQueueShort || w.writeDelay.hasTimeouts.Load()) && w.assignedCount.Load() > 0
 	})
+}
+
+// handshakePacer limits pacing, which itself shortens the accept queue and causes timeouts if clients have no keep-alive.
+// Only the listener's goroutine uses it.
+type handshakePacer struct {
+	isCPUContended          func(now time.Time) bool
+	startedAt, lastNeededAt time.Time
+}
+
+// allowPacing is called for each handshake for which needsSlowHandshakes is true.
+func (p *handshakePacer) allowPacing(now time.Time) bool {
+	if p.isCPUContended == nil || !p.isCPUContended(now) {
+		return false
+	}
+	if now.Sub(p.lastNeededAt) >= pacingResetInterval {
+		p.startedAt = now
+	}
+	p.lastNeededAt = now
+	return now.Sub(p.startedAt) < maxPacingDuration
 }

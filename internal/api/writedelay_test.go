@@ -31,3 +31,29 @@ func TestHandshakesAreSlowOnlyWhileWritesQueueAndClientsTimeOut(t *testing.T) {
 		expectEqual(t, "slow handshakes after "+phase.name, phase.isSlow, needsSlowHandshakes([]*worker{w}, phase.isAcceptQueueShort))
 	}
 }
+
+func TestPacingNeedsCPUContentionAndEndsByItself(t *testing.T) {
+	var isContended bool
+	pacer, now := handshakePacer{isCPUContended: func(time.Time) bool { return isContended }}, time.Unix(1000, 0)
+	for _, phase := range []struct {
+		name               string
+		isContended        bool
+		duration, expected time.Duration
+	}{
+		{"idle cores", false, time.Minute, 0},
+		{"lasting contention", true, time.Minute, maxPacingDuration},
+		{"a short interruption", false, time.Second, 0},
+		{"the same contention", true, time.Minute, 0},
+		{"a recovery", false, pacingResetInterval, 0},
+		{"a second storm", true, time.Minute, maxPacingDuration},
+	} {
+		isContended = phase.isContended
+		var pacedDuration time.Duration
+		for range phase.duration / stormHandshakeInterval {
+			if now = now.Add(stormHandshakeInterval); pacer.allowPacing(now) {
+				pacedDuration += stormHandshakeInterval
+			}
+		}
+		expectEqual(t, "paced time during "+phase.name, phase.expected, pacedDuration)
+	}
+}

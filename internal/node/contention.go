@@ -6,6 +6,8 @@ const (
 	contentionWindow = 100 * time.Millisecond
 	// maxQuietEntryRate is the index entries per second of about a thousand checkouts.
 	maxQuietEntryRate = 2000
+	// minHandshakeIdlePercent is the idle time above which the API never paces TLS handshakes.
+	minHandshakeIdlePercent = 10
 )
 
 // contentionMeter tells whether optional work would take CPU time from checkouts.

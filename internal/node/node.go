@@ -158,10 +158,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
 	n.publishRevokedTokens()
+	handshakeMeter := n.newContentionMeter(minHandshakeIdlePercent)
+	handshakeMeter.isContended(time.Now()) // Without a first sample, it reports contention.
 	server, err := api.Listen(api.Options{
 		Loops: n.router.clientLoops, ListenAddress: n.Listen.API, RevokedTokens: n.waitForRevokedTokens(),
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates, Recorder: &n.recorder, CaptureTrace: n.captureTrace,
+		IsCPUContended: handshakeMeter.isContended,
 	})
 	if err != nil {
 		return err

@@ -90,6 +90,7 @@ About 2,000 connections would have carried the load. Handshakes yielded only to 
 
 A node now starts one handshake per 10 ms while its HTTP/1.1 writes take 100 ms longer than their recent minimum, and clients time out. Each condition excludes a case in which more connections help:
 distant zones or a slow disk (the minimum), one group's outage (only answered writes count), patient clients without keep-alive (timeouts), and thousands of HTTP/2 storefronts that move (only HTTP/1.1 counts).
+That was wrong for clients without keep-alive, whose timeouts [the pacing itself sustained](../../bugs/overload/paced-handshakes-outlasted-stall.md). It now also needs saturated cores, and ends after 4 s. The figures below precede that.
 
 | Build | Seconds to recovery, by run | Runs whose generator lagged by over 500 ms, which decide nothing |
 |---|---|---|
