@@ -90,3 +90,23 @@ func TestSaleDatesAlsoInUndiscountedRowsAreIgnoredAsExpected(t *testing.T) {
 	_, err := Read(strings.NewReader(input), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}, Headings: map[string]string{"price": "price"}})
 	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil, "the file was accepted without its dated sale")
 }
+
+func TestNamesAndSizesAreNotReadAsDates(t *testing.T) {
+	const format = "sku,price,stock,Sale price,Name\na,9,1,5,%q\nb,9,1,,Tent\n"
+	shortYear := time.Now().AddDate(3, 0, 0).Format("06")
+	for expectedError, cells := range map[string][]string{
+		"": {
+			"4 Outdoor YY L dry bags", "2 Sets YY pcs", "6 Magnets YY mm", "12 Markers, YY cm", "10-12-YY", "2 Sets YY", "6 Markers 20YY",
+			"2 Set YY pcs", "Bag 10/12/YY", "Tablet 3rd Gen 20YY", "Lamar 12, 20YY",
+		},
+		"row 2 schedules a sale": {
+			"2 set YY", "10-12-YY 09:00", "1/2/YY 9:00 AM", "02.01.YY, 09:00:00 CET", "1/2/20 - 1/2/YY", "3 Sept. YY", "3 out 20YY",
+			"until 20YY-02-01", "until 3 Oct 20YY", "bis 3. Oktober 20YY",
+		},
+	} {
+		for _, cell := range cells {
+			checkReadError(t, fmt.Sprintf(format, strings.Replace(cell, "YY", shortYear, 1)), expectedError)
+		}
+	}
+	checkReadError(t, "sku,price,stock,Sale price,Sale date\na,9,1,5,from 10-12-"+shortYear+"\n", "row 2 schedules a sale")
+}
