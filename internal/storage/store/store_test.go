@@ -28,7 +28,7 @@ func requireNoError(t testing.TB, err error) {
 func openTestDirectory(t testing.TB, fileSystem vfs.FS, options Options) *Directory {
 	t.Helper()
 	options.Directory, options.Identity = "/data", testIdentity
-	if options.VersionGate == nil {
+	if options.VersionGate == nil && !usesInitialVersion(t) {
 		options.VersionGate = new(clusterversion.Gate)
 		options.VersionGate.Activate(clusterversion.Supported.Max)
 	}
