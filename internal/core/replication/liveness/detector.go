@@ -228,15 +228,16 @@ func (d *Detector) updateSuspects() {
 		if d.hasBlockedLog(member) {
 			slowness = max(slowness, maxSlowness)
 		}
-		if backoff := d.getBackoff(member); slowness+overdueTime+backoff <= 0 {
+		backoff, externalDelay := d.getBackoff(member), d.measureExcessExternalDelay(member)
+		if slowness+overdueTime+backoff <= 0 && externalDelay == 0 {
 			d.backoff -= backoff / smoothingTicks
 		}
 		excess := max(min(slowness, maxSlowness)+overdueTime, d.getExcessSilence(member))
 		switch {
 		case !d.hasQuorum: // The fault is more likely this node's own.
 			excess = -suspicionEvidence
-		case d.getExcessExternalDelay(member) > 0:
-			excess = max(excess, d.getExcessExternalDelay(member))
+		case externalDelay > backoff:
+			excess = max(excess, min(externalDelay-backoff, maxSlownessEvidence))
 		case excess > maxContendedEvidence && !d.suspects.Contains(member) && d.monitor.isContended():
 			excess = maxContendedEvidence
 		}

@@ -87,7 +87,7 @@ func (d *Detector) SendProbes(now time.Time) {
 func (d *Detector) sendProbe(now time.Time, member int, p Probe) {
 	l := &d.links[member]
 	p.incarnation, p.sendTime, p.localDelay = d.monitor.incarnation, d.monitor.readClock(now), d.getLocalDelay()+d.getAnnouncedLossLatency(member)
-	p.loadAllowance, p.leaderRank, p.ExternalDelay = d.monitor.load.allowance, d.leaderRank, d.measureExternalDelay(now, member)
+	p.loadAllowance, p.leaderRank, p.ExternalDelay = d.monitor.load.allowance, d.leaderRank, d.getAnnouncedExternalDelay(now, member)
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}
