@@ -219,14 +219,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
-- [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
+- [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
+- [Review of the speed-ups of storage and expiries](experiments/testing/review-of-storage-and-expiry-speedups.md)
 - [Review of the fixes of log release, lost rows and leaderless repairs](experiments/testing/review-of-storage-fixes.md)
 - [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
-- [Review of the speed-ups of storage and expiries](experiments/testing/review-of-storage-and-expiry-speedups.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
 - [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
@@ -461,6 +461,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [Paced handshakes outlasted their stall](bugs/overload/paced-handshakes-outlasted-stall.md)
 - [Large pages paused for a link's latency, and starved small ones](bugs/overload/pages-paused-for-link-latency.md)
 - [Answers to probes, or a slow link, shed checkouts (N145, U53)](bugs/overload/probes-counted-as-late-writes.md)
 - [After a stall, the plain-HTTP proxy answered almost nothing (N140)](bugs/overload/proxy-collapse-after-stall.md)
@@ -585,6 +586,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
 - [Saturation hides a slow leader](bugs/replication/saturation-hid-slow-leader.md)
 - [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
+- [A delay on all links replaced busy leaders repeatedly](bugs/replication/uniform-delay-replaced-busy-leaders.md)
 - [Planned restarts of a zone failed `PATCH` and bulk creation (N166)](bugs/replication/zone-stop-failed-unkeyed-writes.md)
 
 ### bugs/security
@@ -663,6 +665,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`import` misread rows and succeeded](bugs/tools/import-misread-rows.md)
 - [`import` still misread six kinds of file](bugs/tools/import-misread-variants.md)
 - [A heading with another percent sign matched a price column's name](bugs/tools/import-ratio-sign-heading.md)
+- [Import read product names as dates](bugs/tools/import-read-names-as-dates.md)
 - [`import --update` reverted an acknowledged change of a sale's limit (N106)](bugs/tools/import-reverted-sale-limit.md)
 - [`import --decimals 2` multiplied the prices under `Price ¢` by 100](bugs/tools/import-scaled-cents-heading.md)
 - [`import` failed over a slow uplink, and at a resize's cutovers](bugs/tools/import-slow-uplink-and-cutover.md)

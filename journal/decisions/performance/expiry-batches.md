@@ -46,7 +46,8 @@ In the simulator, one coordinator with a tenth of the carts sent its batches lat
 
 **The longest generation was the wrong guess, and is reverted.** In the second run on forty machines, a quarter of all carts, the hot SKU's share, then waited for 20 s. By the code, a stall timeout above the coordinators' 1 s
 marks no debit as overdue, so the last units pass from one aborted attempt to the next; the old estimate had ended that by falling to 0. It also [made holds expire late](../../bugs/commit/batched-expiries-were-late.md).
-Its test required all outcomes at 450 ms, and now does at 300 ms. `TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected` shows the rest.
+Its test required all outcomes at 450 ms, and now does at 300 ms. `TestSlowerCoordinatorLeavesCartsWithoutOutcomeAsExpected` keeps the former load.
+The third run on forty machines was as slow without it, so that livelock is not shown to have caused the second.
 
 Queues whose carts also wait at other groups keep the old age. With 500 ms, 4 of 12 seeds left over 5% of the holds without an outcome in `TestHoldsOfSeveralSoldOutSKUsExpireOnTime`.
 Such a queue also never holds back an expiry: one was late in 2 of 14 seeds, and exempting only the first batch changed nothing.
@@ -64,7 +65,8 @@ None was built, since each breaks a guarantee or is a new protocol.
 | Commit an expiry and its taker in one log entry | Works only at one coordinator and for one line. The remaining credits would still keep the SKU undecided. |
 | Never queue credits, and judge each debit at its position in the log | Reads would wait for queued debits, and priorities would conflict with positions. Every debit would wait for two whole generations. |
 
-**Cost.** An expiry can wait for another SKU's queue, up to its timeout.
+**Cost.** An expiry can wait for another SKU's queue, up to its timeout. Holds of several SKUs in one group used to pass every queue, and now let one drain, so on slow links they can be late where their buyers used to get 503.
+An independent tester (a model) counted 7 to 20 of about 400 at a `LinkDelay` of 40 ms, where none had been late and about 200 holds had got no outcome. On real processes, with 30 ms between zones and customers who send several holds at once, it counted 6, 0 and 1 of about 1,850, against none.
 
 **Tests.** `TestExpiriesOfSeveralSKUsShareGenerations`, `TestSaleWithSlowVotesNeedsFewRetries`, `TestSlowCoordinatorLeavesNoCartWithoutOutcome` and `TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome`.
 `TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 120 ms.

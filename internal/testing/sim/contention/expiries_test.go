@@ -84,6 +84,13 @@ func TestSellOutOverSlowLinksDelaysExpiriesAsExpected(t *testing.T) {
 	})
 }
 
+func TestSellOutOverSlowLinksDelaysExpiriesOfBundlesAsExpected(t *testing.T) {
+	runHoldLoad(t, 2, 60*time.Millisecond, func(result holdLoadResult) {
+		knownissue.ExpectFailure(t, knownissue.Deterministic, result.lateExpiryCount > 0,
+			"%d of %d expiries were late, and %d holds got no outcome", result.lateExpiryCount, result.expiryCount, result.unansweredCount)
+	})
+}
+
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
 	runHoldLoad(t, 2, 120*time.Millisecond, func(result holdLoadResult) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
@@ -109,19 +116,21 @@ func TestHoldExpiresBehindQueueThatNeverDrains(t *testing.T) {
 		for i := range shopperCount {
 			s.AwaitOutcome(s.Send(s.NewCart(fmt.Append(nil, i), sku)), schema.OK)
 		}
-		s.LinkDelay = 10 * time.Millisecond
 		s.AwaitHold(newHold(s, []byte("holder"), 3, sku))
-		endAt := s.Now + 5*time.Second
+		s.LinkDelay = 20 * time.Millisecond
+		endAt := s.Now + 6*time.Second
 		var sendCart func(customer []byte)
 		sendCart = func(customer []byte) {
 			if s.Now < endAt {
-				s.Send(s.NewCart(customer, sku)).OnAnswer = func(*sim.Call) { sendCart(customer) }
+				s.Send(s.NewCart(customer, sku)).OnAnswer = func(*sim.Call) {
+					s.Schedule(s.DrawDuration(100*time.Millisecond), func() { sendCart(customer) })
+				}
 			}
 		}
 		for i := range shopperCount {
 			s.Schedule(s.DrawDuration(time.Second), func() { sendCart(fmt.Append(nil, i)) })
 		}
-		s.RunFor(5*time.Second + gateway.DefaultTimeout)
+		s.RunFor(6*time.Second + gateway.DefaultTimeout)
 		requireTimelyExpiries(s, 1)
 	})
 }

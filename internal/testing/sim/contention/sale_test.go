@@ -115,3 +115,12 @@ func TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected(t *testing.T) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.getPercentile(80) > time.Second, "the p80 is %v, although only 10%% of the carts have the slow coordinator", result.getPercentile(80))
 	})
 }
+
+func TestSlowerCoordinatorLeavesCartsWithoutOutcomeAsExpected(t *testing.T) {
+	runSale(t, 8*time.Millisecond, 450*time.Millisecond, func(result saleResult) {
+		missingCount := result.cartCount - len(result.latencies)
+		sim.RequireEqual("whether 98% of the carts have an outcome", missingCount <= result.cartCount/50, true)
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("98% of the carts have an outcome"), missingCount > 0 || result.lateExpiryCount > 0,
+			"%d carts got no outcome, and %d expiries were late", missingCount, result.lateExpiryCount)
+	})
+}
