@@ -198,6 +198,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A sale during the loss of a zone](experiments/performance/sale-in-zone-failure.md)
 - [A sale on forty machines](experiments/performance/sale-on-forty-machines.md)
 - [Scaling out](experiments/performance/scaling.md)
+- [Six goals for speed, against release 67b5aa4f](experiments/performance/speed-goals-since-67b5aa4f.md)
 - [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 - [Peak rates that short runs held were not sustained (open)](experiments/performance/sustained-peaks.md)
 - [A thousand nodes](experiments/performance/thousand-nodes.md)
