@@ -6,10 +6,26 @@ Runs on the quiet machine alternated between the builds, and had at most 0.2% st
 |---|---|---|
 | A sale at 120,000 carts/s through a zone's loss | **Missed.** The limits held at 45,000/s in one run. At 85,000/s the longest wait fell from 27 to 36 s to 1.2 to 1.8 s. | [CPU time, and returning units](sale-in-zone-failure.md#what-stands-in-the-way) |
 | The sale on forty machines | **Missed:** waits of 12 to 35 s | [Packets, and the slowest machine](sale-on-forty-machines.md#what-stands-in-the-way) |
-| The standard workload at 350,000/s in every run, then 500,000/s | See below | [The disk's reserve](written-bytes.md#what-stands-in-the-way) |
+| The standard workload at 350,000/s in every run, then 500,000/s | **Missed:** three of four runs on two hosts held it | [The disk's reserve](written-bytes.md#what-stands-in-the-way) |
 | The sale at 50,000/s over HTTP/1.1 | **Missed:** later seconds have a p99 of 158 to 631 ms. The longest wait fell from 2.5 to 15 s to 0.9 to 1.0 s. | [The kernel's 20 µs per request](gateway-and-client-in-a-sale.md), and returning units |
 | 80% of the capacity in `overload`, and 70% in `retries/tenfold` | **Missed,** and `overload` is worse than the release | Below, and [goodput](../../decisions/performance/goodput-above-capacity.md#what-stands-in-the-way) |
 | 15,000/s at a p50 of 10 ms on 1.5 cores | **Missed:** 9.6 to 9.7 ms on 2.0 cores, against 9.1 to 9.6 ms on 1.8 to 1.9 | [The fixed cost of rounds](fixed-cost-of-rounds.md) |
+
+## The standard workload
+
+Unaudited runs of 120 s. Cells are the p99 and the longest wait, in ms.
+
+| Host | Rate | 67b5aa4f | The new build |
+|---|--:|---|---|
+| The first, alternately with 285b82f8 | 350,000/s | 4,981; 12,235, with 4.3% steal time and 517,518 errors | 1,606; 2,415 |
+| | | 328; 1,120 | 31; 111 |
+| | | 30; 144 | 29; 56 |
+| The second, 844b81a2 | 350,000/s | | 26; 52 |
+| The third, c5467e0d | 500,000/s | | 2,228; 4,169, with 326,559 errors |
+
+Both builds improved from run to run on the first host, so the order explains more than the build does. Its slow runs were not traced.
+At 500,000/s, each second's p99 was 26 to 69 ms until second 55, and then three periods had waits of seconds. That is later than the disk's reserve would last by calculation.
+An independent tester (a model) had measured 118 and 393 ms for the release at 350,000/s, and 16.5 s with 28% steal time.
 
 ## Overload
 
