@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,8 +48,13 @@ func TestFilesBeyondDescriptorLimitStayReadable(t *testing.T) {
 			})
 		}
 		pollUntil(store, func() bool { return pendingCount == 0 })
-		if count := countOpenTables(t, store); count > maxOpenCount {
-			t.Fatalf("%d sstables are open, expected at most %d", count, maxOpenCount)
+		// A background read-ahead has a descriptor of its own. A cached descriptor is never closed while the store is idle.
+		deadline := time.Now().Add(time.Minute)
+		for count := countOpenTables(t, store); count > maxOpenCount; count = countOpenTables(t, store) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d sstables stay open, expected at most %d", count, maxOpenCount)
+			}
+			time.Sleep(time.Millisecond)
 		}
 	}
 	options := Options{Directory: t.TempDir(), MaxOpenFileCount: maxOpenCount}
