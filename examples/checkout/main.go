@@ -5,11 +5,12 @@
 // a decline, so the number increases after one, and only then.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/storefront.token)
-//	go run ./examples/checkout -endpoints URL,URL -customer alice -sku TENT-2P -cart cart-1 -authorization auth_81
+//	go run ./examples/checkout -endpoints URL,URL -customer alice -sku TENT-2P -cart cart-1 -card
 package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -27,11 +28,22 @@ func main() {
 	skuName := flag.String("sku", "", "SKU to buy")
 	cartID := flag.String("cart", "cart-1", "cart ID")
 	attemptNumber := flag.Uint("attempt", 1, "1 plus the number of the cart's declined attempts")
-	authorization := flag.String("authorization", "", "the card processor's authorization of the price; default: pay from the stored balance")
+	usesCard := flag.Bool("card", false, "authorize the card for this attempt, and void that after a decline; default: pay from the stored balance")
+	authorization := flag.String("authorization", "", "pay with an existing authorization, which is never voided because another cart can still use it")
 	flag.Parse()
+	key := fmt.Sprintf("%s/%d", *cartID, *attemptNumber)
+	if *usesCard {
+		if *authorization != "" {
+			log.Fatal("-card and -authorization exclude each other")
+		}
+		*authorization = authorizeCard(*customerID, key)
+	}
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
-	err := buySKU(config, *customerID, *skuName, fmt.Sprintf("%s/%d", *cartID, *attemptNumber), *authorization)
+	err := buySKU(config, *customerID, *skuName, key, *authorization)
 	if errors.Is(err, errDeclined) {
+		if *usesCard { // Only this key sends the authorization, and it can never commit.
+			fmt.Printf("void %s\n", *authorization)
+		}
 		fmt.Printf("to try again, use -attempt %d\n", *attemptNumber+1)
 	} else if err != nil {
 		log.Fatal(err)
@@ -40,6 +52,12 @@ func main() {
 
 // errDeclined means that the key can never commit, so the cart's next attempt cannot cause a second order.
 var errDeclined = errors.New("the attempt was declined")
+
+// authorizeCard stands in for the card processor, which returns one authorization per idempotency key. That key includes
+// customerID, because two customers can have the same checkout key.
+func authorizeCard(customerID, key string) string {
+	return fmt.Sprintf("auth_%.8x", sha256.Sum256(fmt.Appendf(nil, "%q %q", customerID, key)))
+}
 
 func buySKU(config client.Config, customerID, skuName, key, authorization string) error {
 	store, err := client.New(config)
@@ -76,7 +94,7 @@ func buySKU(config client.Config, customerID, skuName, key, authorization string
 		// The consumer of the event feed captures the card (see examples/capture).
 		fmt.Printf("order %s, total %d, replayed %t\n", order.OrderID, order.Total, order.IsReplayed)
 	case errors.As(err, &decline):
-		return handleDecline(store, checkout, decline.Code)
+		return reportDecline(decline.Code)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return resolveOutcome(store, checkout)
 	default:
@@ -93,7 +111,6 @@ func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout cl
 		return nil, err
 	}
 	if outcome.Status != client.StatusCommitted {
-		// The authorization is not voided, because the declined request may have had another.
 		fmt.Printf("declined for another request: %s\n", outcome.Code)
 		return nil, errDeclined
 	}
@@ -105,24 +122,9 @@ func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout cl
 	return store.Checkout(ctx, checkout)
 }
 
-// handleDecline ends an attempt, and returns errDeclined. The next attempt needs a new authorization.
-func handleDecline(store *client.Client, checkout client.CheckoutRequest, code client.Code) error {
+// reportDecline ends an attempt, and returns errDeclined.
+func reportDecline(code client.Code) error {
 	fmt.Printf("declined: %s\n", code)
-	// An authorization that is already used pays for another order, which still has to be captured.
-	if checkout.Payment.Authorization == "" || code == client.AuthorizationUsed {
-		return errDeclined
-	}
-	if code == client.Cancelled { // The key may have been cancelled before the store saw the authorization.
-		for order, err := range store.ListCustomerOrders(context.Background(), checkout.CustomerID, client.ListOptions{}) {
-			if err != nil {
-				return fmt.Errorf("keep the authorization, and retry with the same -cart and -attempt: %w", err)
-			}
-			if order.Payment.Authorization == checkout.Payment.Authorization {
-				return errDeclined
-			}
-		}
-	}
-	fmt.Printf("void %s\n", checkout.Payment.Authorization) // This stands in for the call to the card processor.
 	return errDeclined
 }
 
@@ -135,7 +137,7 @@ func resolveOutcome(store *client.Client, checkout client.CheckoutRequest) error
 	case outcome.Status == client.StatusCommitted:
 		fmt.Printf("order %s, found by its key\n", outcome.OrderID)
 	default:
-		return handleDecline(store, checkout, outcome.Code)
+		return reportDecline(outcome.Code)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ export async function payForHold(client: Client, processor: Processor, hold: Hol
   const amount = hold.lines.reduce((sum, line) => sum + line.quantity * line.unit_price, 0);
   const authorization = await processor.authorize(key, amount);
   const outcome = await client.checkOut(hold.customer_id, key, { lines: hold.lines, hold_id: hold.hold_id, payment: { authorization, amount } });
-  // Only this key uses the authorization, so its decline means that no order has it.
+  // A hold's ID is unique among all customers, so only this key sends the authorization, and after its decline nothing can.
   if (outcome.status === "declined") await processor.voidAuthorization(authorization);
   return outcome;
 }

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { type Processor, settleEvent } from "../example/shop.js";
+import { payForHold, type Processor, reserveUnit, settleEvent } from "../example/shop.js";
 import { type Checkout, consumeEvents, type FeedEvent, type Outcome } from "../src/index.js";
 import { DevCluster, waitUntil } from "./cluster.js";
 
@@ -50,6 +50,28 @@ test("a hold is released, and an order is refunded in part", async () => {
   const refund = requireValue(await client.refundOrder(order.order_id, "return", { amount: 100, lines: [{ sku: "held", quantity: 1 }], restock: true }));
   assert.deepEqual([refund.amount, (await client.getOrder(order.order_id)).refunded_amount, await getStock()], [100, 100, [2]]);
   assert.deepEqual((await client.getOrder(order.order_id)).refunded_lines, [{ sku: "held", quantity: 1 }]);
+});
+
+test("concurrent carts void no authorization that pays for an order", async () => {
+  const client = cluster.createClient("storefront");
+  await cluster.createSku({ sku: "contended", price: 100, stock: 8 });
+  const voided = new Set<string>();
+  const processor = {
+    authorize: (key: string) => Promise.resolve(`auth/${key}`),
+    voidAuthorization: (authorization: string) => Promise.resolve(void voided.add(authorization)),
+  } as unknown as Processor;
+  const carts = Array.from({ length: 8 }, async (_, index) => {
+    // Two customers have the same four cart IDs. A release precedes cart 0's payment, and races with that of carts 1 and 2.
+    const [customer, cartIndex] = [`payer-${index % 2}`, index >> 1];
+    const hold = requireValue(await reserveUnit(client, customer, `cart-${cartIndex}`, "contended", 100));
+    const release = cartIndex < 3 ? client.releaseHold(hold.hold_id) : undefined;
+    if (cartIndex === 0) await release;
+    const [outcomes] = await Promise.all([Promise.all([payForHold(client, processor, hold), payForHold(client, processor, hold)]), release]);
+    return outcomes.flatMap((outcome) => (outcome.status === "committed" ? [outcome.value.payment?.authorization as string] : []));
+  });
+  const paid = new Set((await Promise.all(carts)).flat());
+  assert.deepEqual([...paid].filter((authorization) => voided.has(authorization)), []);
+  assert.ok(paid.size >= 2 && voided.size >= 2 && paid.size + voided.size === 8, `${paid.size} authorizations paid, and ${voided.size} were voided`);
 });
 
 test("a closing refund pays only what a partial one that a restore lost has left", async () => {

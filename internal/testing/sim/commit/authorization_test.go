@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -52,13 +51,12 @@ func TestUsedAuthorizationPrecedesDeclinesOfHold(t *testing.T) {
 	})
 }
 
-func TestDeclinedAuthorizationPaysForLaterCartAsExpected(t *testing.T) {
+// That is why a storefront voids only an authorization that no other key can send.
+func TestDeclinedAuthorizationPaysForLaterCart(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		s.CreateSoldOutSKU()
 		s.AwaitOutcome(s.Send(s.NewCardCheckout("first", sim.ScarceLine)), schema.OutOfStock)
-		later := s.NewCardCheckout("later", sim.AvailableLine)
-		record := sim.MustDecode(schema.DecodeRecord(s.Await(s.Send(later)).Body))
-		knownissue.ExpectFailure(t, knownissue.Deterministic, record.Code == schema.OK, "an order has an authorization that the storefront was told to void")
+		s.AwaitOutcome(s.Send(s.NewCardCheckout("later", sim.AvailableLine)), schema.OK)
 	})
 }
 
