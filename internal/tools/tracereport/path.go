@@ -1,6 +1,8 @@
 package tracereport
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -57,6 +59,8 @@ type path struct {
 	ends      [phaseCount]*step
 	durations [phaseCount]time.Duration
 	total     time.Duration
+	// responses are those of all attempts, latest first. The client can complete before the latest is written.
+	responses []*step
 	// participant is the group whose vote came last.
 	participant layout.GroupID
 }
@@ -100,17 +104,19 @@ func (c *cluster) buildPath(steps series) *path {
 	p.ends[forwarding], p.ends[admission] = findCheckoutStep(steps, trace.RequestArrived, leader), findCheckoutStep(steps, trace.RequestAdmitted, leader)
 	p.ends[keyLookup], p.ends[checks] = findCheckoutStep(steps, trace.PrepareQueued, leader), proposed
 	for _, s := range steps {
-		switch end := p.ends[response]; {
+		switch {
 		case s.Kind == trace.RequestAnswered && s.process == leader && s.Time >= proposed.Time && p.ends[answering] == nil:
 			p.ends[answering] = s
-		case s.Kind == trace.ResponseWritten && (end == nil || s.Time > end.Time):
-			p.ends[response] = s
+		case s.Kind == trace.ResponseWritten:
+			p.responses = append(p.responses, s)
 		}
 	}
-	if p.start == nil || p.ends[forwarding] == nil || p.ends[answering] == nil || p.ends[response] == nil ||
+	if p.start == nil || p.ends[forwarding] == nil || p.ends[answering] == nil || len(p.responses) == 0 ||
 		!c.addPrepare(p, steps, proposed) || !c.addEntry(p.ends[decisionEntry:], proposed, proposed.Group) {
 		return nil
 	}
+	slices.SortFunc(p.responses, func(a, b *step) int { return cmp.Compare(b.Time, a.Time) })
+	p.ends[response] = p.responses[0]
 	return p
 }
 
@@ -196,19 +202,29 @@ func measurePaths(paths []*path) {
 	type direction struct{ from, to string }
 	fastestHops := map[direction]time.Duration{}
 	for _, p := range paths {
-		p.visitPhases(func(_ phase, from, to *step) {
+		p.visitPhases(func(index phase, from, to *step) {
+			if index == reception && len(p.responses) > 1 {
+				return // Only aligned clocks tell which response the client received.
+			}
 			key := direction{from.process.Hostname, to.process.Hostname}
 			if fastest, exists := fastestHops[key]; key.from != key.to && (!exists || to.Time-from.Time < fastest) {
 				fastestHops[key] = to.Time - from.Time
 			}
 		})
 	}
+	measureHop := func(from, to *step) time.Duration {
+		forward, hasForward := fastestHops[direction{from.process.Hostname, to.process.Hostname}]
+		if reverse, hasReverse := fastestHops[direction{to.process.Hostname, from.process.Hostname}]; hasForward && hasReverse {
+			return to.Time - from.Time - (forward-reverse)/2
+		}
+		return to.Time - from.Time
+	}
 	for _, p := range paths {
+		if completed := p.ends[reception]; completed != nil {
+			p.ends[response] = p.responses[max(0, slices.IndexFunc(p.responses, func(s *step) bool { return measureHop(s, completed) >= 0 }))]
+		}
 		p.visitPhases(func(index phase, from, to *step) {
-			p.durations[index] = to.Time - from.Time
-			if reverse, exists := fastestHops[direction{to.process.Hostname, from.process.Hostname}]; exists {
-				p.durations[index] -= (fastestHops[direction{from.process.Hostname, to.process.Hostname}] - reverse) / 2
-			}
+			p.durations[index] = measureHop(from, to)
 			p.total += p.durations[index]
 		})
 	}

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/trace"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// measureClientHops traces 100 checkouts of a generator on its own machine, whose hops take 1 ms, and returns the first
-// checkout's two hops. The last checkout has another attempt, whose response is written lateResponseDelay after the first.
-func measureClientHops(t *testing.T, lateResponseDelay time.Duration) (requestHop, responseHop time.Duration) {
+// measureClientPaths traces 100 checkouts of a generator on its own machine, whose hops take 1 ms.
+// The last checkout has another attempt, whose response is written lateResponseDelay after the first.
+func measureClientPaths(t *testing.T, lateResponseDelay time.Duration) []*path {
 	const checkoutCount, generatorClockOffset = 100, 30 * time.Second
 	c := startTestCluster()
 	var generator trace.Recorder
@@ -41,19 +40,15 @@ func measureClientHops(t *testing.T, lateResponseDelay time.Duration) (requestHo
 		}
 	}
 	measurePaths(paths)
-	return paths[0].durations[requestTransfer], paths[0].durations[reception]
+	return paths
 }
 
-// buildPath takes the last response of all attempts, even one that follows the checkout's completion.
-// That hop is negative, so measurePaths aligns the clocks by it. The control has no late response.
-func TestLateResponseMisalignsGeneratorClockAsExpected(t *testing.T) {
-	const hop = time.Millisecond
-	if requestHop, responseHop := measureClientHops(t, 0); requestHop != hop || responseHop != hop {
-		t.Fatalf("hops of %v and %v without a late response, expected %v each", requestHop, responseHop, hop)
+func TestLateResponseKeepsGeneratorClockAligned(t *testing.T) {
+	for _, lateResponseDelay := range []time.Duration{0, 200 * time.Millisecond} {
+		for index, p := range measureClientPaths(t, lateResponseDelay) {
+			if requestHop, responseHop := p.durations[requestTransfer], p.durations[reception]; requestHop != time.Millisecond || responseHop != time.Millisecond {
+				t.Fatalf("path %d has hops of %v and %v with a lateResponseDelay of %v, expected 1ms each", index, requestHop, responseHop, lateResponseDelay)
+			}
+		}
 	}
-	requestHop, responseHop := measureClientHops(t, 200*time.Millisecond)
-	if requestHop+responseHop != 2*hop || requestHop >= 0 && requestHop != hop {
-		t.Fatalf("hops of %v and %v, expected %v each, or a negative request hop with the same sum", requestHop, responseHop, hop)
-	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, requestHop < 0, "hops of %v and %v, expected %v each", requestHop, responseHop, hop)
 }
