@@ -265,7 +265,7 @@ func TestAuditMergeSeparatesWritesFromMismatches(t *testing.T) {
 		return clustertest.RunCommand(t, "audit-merge", paths[0], paths[1])
 	}
 	configFlag := "--config=" + c.GetConfigDirectory()
-	orderIDs := map[string]string{}
+	orderIDs, holdIDs := map[string]string{}, map[string]string{}
 	for _, test := range []struct {
 		name  string
 		write func(customerID string) error
@@ -280,7 +280,18 @@ func TestAuditMergeSeparatesWritesFromMismatches(t *testing.T) {
 			return err
 		}},
 		{"holds, which involve no payment", func(customerID string) error {
-			_, err := store.CreateHold(ctx, client.HoldRequest{CustomerID: customerID, IdempotencyKey: "hold", Lines: lines, TTL: time.Hour})
+			hold, err := store.CreateHold(ctx, client.HoldRequest{CustomerID: customerID, IdempotencyKey: "hold", Lines: lines, TTL: time.Hour})
+			if err == nil {
+				holdIDs[customerID] = hold.HoldID
+			}
+			return err
+		}},
+		{"holds that replace others, which change no stock", func(customerID string) error {
+			// All units move to one customer, whom only one shard reads.
+			if _, err := store.ReleaseHold(ctx, holdIDs[customerID]); err != nil {
+				return err
+			}
+			_, err := store.CreateHold(ctx, client.HoldRequest{CustomerID: "other", IdempotencyKey: customerID, Lines: lines, TTL: time.Hour})
 			return err
 		}},
 		{"refunds that change no stock", func(customerID string) error {
@@ -289,7 +300,7 @@ func TestAuditMergeSeparatesWritesFromMismatches(t *testing.T) {
 		}},
 	} {
 		output, err := mergeShards(func() {
-			for i := range 20 {
+			for i := range 50 {
 				c.RequireNoError(test.write(fmt.Sprint("customer-", i)))
 			}
 		}, configFlag)

@@ -385,7 +385,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A bulk creation counted its own rows as existing](bugs/commit/creation-counts-own-rows.md)
 - [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
-- [An authorization that the guide says to void can pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
+- [An authorization that the guide said to void could pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
 - [Continuous expiries kept a sold-out SKU from declining](bugs/commit/expiries-starved-declines.md)
 - [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
@@ -686,6 +686,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The status page sent the admin token to a retired key](bugs/tools/status-page-trusted-retired-key.md)
 - [The status page's headline was wrong](bugs/tools/status-page-verdict.md) (superseded)
 - [`status` passed while the next restart would stop a group](bugs/tools/status-trusted-own-views.md)
+- [`trace-report` misaligned a generator's clock (`trace-clock-offset`)](bugs/tools/trace-report-misaligned-generator.md)
 
 ### bugs/topology
 

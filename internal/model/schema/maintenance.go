@@ -209,6 +209,7 @@ type GroupState struct {
 	// PendingCount is the number of running transactions, or of reservations.
 	PendingCount uint64
 	// CommitCount counts an order group's commits that involve a payment group. That is about the number of its records.
+	// For a participant it counts all applied commits, which include holds. 67b5aa4f reports 0 there.
 	CommitCount uint64
 	IsEmpty     bool
 	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.

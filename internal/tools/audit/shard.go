@@ -34,21 +34,24 @@ type ShardReport struct {
 // Activity covers all groups, and is constant in an idle cluster. A log index is not, because idle groups log too.
 type Activity struct {
 	CommitCount uint64 `json:"commit_count"`
-	// StockChecksum follows holds and their ends, which CommitCount omits.
+	// StockChecksum follows holds and their ends, which the CommitCount of 67b5aa4f's nodes omits.
 	StockChecksum uint64 `json:"stock_checksum,string"`
 }
 
-// CommitCounter returns the number of the cluster's commits that involve a payment group.
+// CommitCounter returns a number that each of the cluster's commits raises.
 type CommitCounter func(context.Context) (uint64, error)
 
 func readActivity(ctx context.Context, c *client.Client, inventoryGroups []string, countCommits CommitCounter) (Activity, error) {
+	// The list comes first, because it waits until the inventory groups have applied all decided commits.
+	var checksum atomic.Uint64
+	if _, err := scanList(ctx, inventoryGroups, c.ListSKUs, func(sku *client.SKU) { checksum.Add(weighQuantity(sku.SKU, countConsumedUnits(sku))) }); err != nil {
+		return Activity{}, err
+	}
 	commitCount, err := countCommits(ctx)
 	if err != nil {
 		return Activity{}, fmt.Errorf("count the commits: %w", err)
 	}
-	var checksum atomic.Uint64
-	_, err = scanList(ctx, inventoryGroups, c.ListSKUs, func(sku *client.SKU) { checksum.Add(weighQuantity(sku.SKU, countConsumedUnits(sku))) })
-	return Activity{commitCount, checksum.Load() & counterMask}, err
+	return Activity{commitCount, checksum.Load() & counterMask}, nil
 }
 
 // AddDifference is AddMismatch for a comparison of a merged report's sums. It reports NotIdle instead if writes can explain it.

@@ -251,7 +251,7 @@ func (c *Cluster) getStates(ctx context.Context) ([]schema.GroupState, error) {
 	return c.getStatesAt(ctx, func(layout.GroupID) []byte { return nil })
 }
 
-// CountCommits returns the number of commits that involve a payment group.
+// CountCommits returns the sum of all groups' counts, which every commit raises.
 func (c *Cluster) CountCommits(ctx context.Context) (commitCount uint64, err error) {
 	states, err := c.getStates(ctx)
 	for _, state := range states {

@@ -27,7 +27,8 @@ Before and after its scan, each shard reads the number of commits and a checksum
 | The commits alone; the SKUs alone | The count omits holds; a refund of money changes no SKU. |
 | Timestamps of orders | They compare the auditors' clocks with the cluster's. |
 
-A hold that starts and ends between two readings, with no other write at all, is in neither signal. The mismatch therefore still advises an audit without `--shard`.
+At first the count had only commits with a payment group. A hold that started and ended between two readings, or that replaced another, was then in neither signal, and gave the false mismatch (U38, from reading).
+The participants now report their commits in the same field, which they had left 0, so no format changed. A second scan of the shard's holds was rejected: it misses a hold that moves to another shard.
 
 - **Test:** `TestAuditMergeSeparatesWritesFromMismatches`.
 - **Cost:** each shard lists all SKUs twice: under 2 s for 240,000 on a busy machine.

@@ -108,6 +108,9 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
 		p.maintainer.RespondWithState(p.leader.proposer, p.state.History, caller, &action, func(result *schema.GroupState) {
 			result.PendingCount = uint64(p.prepares.all.CountReservations())
+			for _, s := range p.prepares.sources {
+				result.CommitCount += s.digest.Count
+			}
 		})
 	case p.maintainer.GetTable(&action).GetSpec().Scope == state.AttemptScope:
 		p.exportAttempts(caller, request, &action)
