@@ -80,7 +80,7 @@ func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
 	isProse := strings.Contains(t.record[index][len(lines[0]):], ", ")
 	isRow := func(cells []string, minCellCount int) bool {
 		candidate := t.withRecord(cells)
-		countsEmptyCell := !isProse && !strings.HasPrefix(candidate.getRawCell(t.indexes[nameField]), " ")
+		countsEmptyCell := t.hasSpacedSeparators || !isProse && !strings.HasPrefix(candidate.getRawCell(t.indexes[nameField]), " ")
 		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate, countsEmptyCell) ||
 			len(cells) == len(t.header) && candidate.isSkipped()
 	}
@@ -99,7 +99,8 @@ func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
 	for i := 1; i < len(lines); i++ {
 		cells := t.splitLine(lines[i])
 		// The cell may have several lines. Prose such as "Sizes 1, 2, 3" differs from its end by the spaces.
-		if rowCount == 0 && i < len(lines)-1 && len(cells) > 1 && !strings.HasPrefix(cells[len(cells)-1], " ") && endsFirstRow(cells) {
+		isSpacedAsRow := t.hasSpacedSeparators || !strings.HasPrefix(cells[len(cells)-1], " ")
+		if rowCount == 0 && i < len(lines)-1 && len(cells) > 1 && isSpacedAsRow && endsFirstRow(cells) {
 			rowCount++
 			continue
 		}

@@ -29,6 +29,8 @@ type table struct {
 	reader  *csv.Reader
 	columns []column
 	header  []string
+	// hasSpacedSeparators means that the header has a space after a separator, so rows can look like prose.
+	hasSpacedSeparators bool
 	// text is the input of reader.
 	text []byte
 	// indexes maps each field to its index in a record, or -1. typeIndex is that of a shop's product type.
@@ -84,6 +86,7 @@ func openTable(input io.Reader, encodingName string, columns []column) (*table, 
 		reader := csv.NewReader(bytes.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRows {
+			headerOffset := reader.InputOffset()
 			header, err := reader.Read()
 			if errors.Is(err, io.EOF) {
 				break
@@ -91,6 +94,7 @@ func openTable(input io.Reader, encodingName string, columns []column) (*table, 
 				continue // A title need not be valid CSV.
 			}
 			t := &table{reader: reader, text: text, columns: columns, header: header}
+			t.hasSpacedSeparators = bytes.Contains(text[headerOffset:reader.InputOffset()], []byte(string(separator)+" "))
 			if err := t.matchHeader(); err != nil {
 				return nil, err
 			}

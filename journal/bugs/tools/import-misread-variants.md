@@ -15,6 +15,15 @@
 
 **Limit of the approach.** Testing every line as the end of a row would refuse a description such as "Sizes 1, 2, 3". Such a line therefore counts only without a space after its last separator.
 The first version of the rule for empty limits refused the note "Dear team,\nplease check, thanks", as an independent tester of the fix (a model) found. It now yields to such spaces too.
-A full last row that is cut within its last cell stays undetectable: some spreadsheets write no final line ending.
+That exempted every row of a file that has a space after each separator (U37, from reading; three such files merged their rows in a test). Spaces now suggest prose only if the header has none.
+
+**What no rule can detect** (U35, U36, the rest of U37). Each of these files has the bytes of a correct one, which must import. `TestMistakesThatGiveValidFilesAreImportedAsExpected` shows them.
+
+| Mistake | The correct file with those bytes |
+|---|---|
+| The file is cut within its last cell | A spreadsheet's export without a final line ending, whose last value is shorter. Requiring that ending would refuse all such exports. |
+| Whole prices in major units, without `--decimals` | Prices in minor units, the documented default |
+| The intended column has a foreign heading, beside an accepted English one | The English column is the intended one, beside any other numeric column. Refusing those would refuse every shop's export. |
+| A stray quote, in rows that alone have spaces after their separators | A description of several lines |
 
 **Cost.** A short last row that ends with its name causes a scan of the stored rows.
