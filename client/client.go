@@ -53,8 +53,8 @@ type Config struct {
 	BatchSize int
 	// BatchDelay is how long a batch that is not full waits for more checkouts. Default 1 ms.
 	BatchDelay time.Duration
-	// MaxConnections approximately limits the connections to all nodes together, and so the requests in progress over
-	// HTTP/1.1. Default 4,096.
+	// MaxConnections limits the connections to all nodes together, and so the requests in progress over HTTP/1.1.
+	// Below four per node, a node's first connections can exceed it. Default 4,096.
 	MaxConnections int
 	// DisableRouting sends each request to a random one of Endpoints, not to the leader of the group that has its row.
 	DisableRouting bool

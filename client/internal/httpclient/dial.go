@@ -19,7 +19,9 @@ var errReconnecting = fmt.Errorf("%w: the connection was replaced because all it
 
 // dialState is guarded by the host's mutex.
 type dialState struct {
-	dialCount int
+	// acquiredCount is the host's part of the pool's connectionCount.
+	acquiredCount int
+	dialCount     int
 	// dialSilence is how long the host has been dialing without having a connection, counted in sweeps.
 	dialSilence time.Duration
 	http1Until  time.Duration
@@ -67,14 +69,10 @@ func (h *Host) countConnections() int { return len(h.http1Connections) + len(h.h
 
 // startDial does nothing at the pool's limit. The caller holds the mutex.
 func (h *Host) startDial(isHTTP1 bool) {
-	if h.pool.connectionCount.Load() >= int64(h.pool.MaxConnections) {
-		h.pool.evictUntil.Store(int64(Now() + SweepInterval))
-		if h.dialCount+h.countConnections() > 0 {
-			return
-		}
+	if !h.acquireConnection() {
+		return
 	}
 	h.dialCount++
-	h.pool.connectionCount.Add(1)
 	go func() {
 		startedAt := Now()
 		socket, multiplexed, err := h.negotiate(isHTTP1)
@@ -96,9 +94,9 @@ func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err err
 	}
 	switch {
 	case os.IsTimeout(err) && len(h.http1Connections) > 0: // The open connections still serve the waiting exchanges.
-		h.pool.connectionCount.Add(-1)
+		h.releaseConnection()
 	case err != nil:
-		h.pool.connectionCount.Add(-1)
+		h.releaseConnection()
 		h.http1Until, h.nextExtraDialAt = 0, Now()+h.pool.DialTimeout
 		waiting = h.waiting
 		h.setWaiting(nil)

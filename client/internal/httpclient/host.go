@@ -16,11 +16,13 @@ type Pool struct {
 	TLS           *tls.Config
 	DisableHTTP2  bool
 	DialTimeout   time.Duration
-	// MaxConnections is exceeded only by the first connection of a host.
+	// MaxConnections is exceeded only by first connections: with more hosts than half of it, or of a host that is created at the limit.
 	MaxConnections int
 
 	// connectionCount includes dials.
 	connectionCount atomic.Int64
+	// unconnectedHostCount is the number of hosts without a connection or a dial.
+	unconnectedHostCount atomic.Int64
 	// evictUntil is the time until which sweeps close idle connections, because a host has met the limit.
 	evictUntil atomic.Int64
 }
@@ -70,6 +72,7 @@ func (p *Pool) NewHost(scheme, address string) *Host {
 	h := &Host{pool: p, scheme: scheme, address: address, sessionCache: tls.NewLRUClientSessionCache(1)}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.accepting.Store(new([]*http2Connection))
+	p.unconnectedHostCount.Add(1)
 	return h
 }
 

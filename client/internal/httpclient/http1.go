@@ -124,8 +124,8 @@ func (c *http1Connection) runReader() {
 	}
 	closeSocket(c.socket)
 	h := c.host
-	h.pool.connectionCount.Add(-1)
 	h.mutex.Lock()
+	h.releaseConnection()
 	lastIndex := len(h.http1Connections) - 1
 	last := h.http1Connections[lastIndex]
 	h.http1Connections[c.index], last.index = last, c.index

@@ -51,8 +51,8 @@ func (c *http2Connection) runReader() {
 	}
 	c.deliverParts()
 	h := c.host
-	h.pool.connectionCount.Add(-1)
 	h.mutex.Lock()
+	h.releaseConnection()
 	h.http2Connections = cloneWithout(h.http2Connections, c)
 	h.mutex.Unlock()
 	close(c.closed)

@@ -9,4 +9,8 @@
 
 **Failed attempt.** The manual was first narrowed to the behavior, which fixed nothing.
 
+**Partial fix of `MaxConnections`.** Further connections now leave room for the first two of each known node, one for calls and one for bulk calls. The default limit thus holds up to 1,024 nodes, and no first connection waits.
+They leave at most half of the limit, or a client with many endpoints and a small limit would have one HTTP/1.1 connection to its leader. `TestBusyHostsLeaveRoomForFirstConnections` shows both.
+A strict limit below the number of nodes in use was rejected by reasoning: the nodes would take turns, with a handshake for each turn, in programs that work today.
+
 **Tests.** `TestClientLacksOperatorCallsAsExpected` and `TestFirstConnectionsExceedMaxConnectionsAsExpected` are expected to fail.
