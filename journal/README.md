@@ -269,6 +269,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
 - [HAProxy discarded a batch's partial answer](bugs/api/proxy-discarded-partial-batches.md)
 - [An HAProxy file that was written from a node's export accepted retired keys](bugs/api/proxy-file-from-export-accepted-retired-key.md)
+- [HAProxy 3.3 would refuse the generated file](bugs/api/proxy-file-repeated-section-name.md)
 - [Through HAProxy, `Expect: 100-continue` turned a resend into a 500](bugs/api/proxy-forwarded-expect.md)
 - [HAProxy turned every `writes_stopped` into `unavailable`](bugs/api/proxy-hid-writes-stopped.md)
 - [HAProxy refused an operator's certificate for IP addresses](bugs/api/proxy-ip-certificate.md)

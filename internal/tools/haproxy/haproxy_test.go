@@ -3,6 +3,7 @@ package haproxy
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,6 +52,14 @@ func TestOptionsGiveValidConfigurationOrClearError(t *testing.T) {
 		}
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(text), 0o600))
+		// HAProxy 3.3 refuses two sections of one name, even of different kinds.
+		isDefined := map[string]bool{}
+		for _, match := range regexp.MustCompile(`(?m)^(?:defaults|frontend|backend) (\S+)`).FindAllStringSubmatch(text, -1) {
+			if isDefined[match[1]] {
+				t.Errorf("%+v: two sections have the name %s", options, match[1])
+			}
+			isDefined[match[1]] = true
+		}
 		// With -c it opens no socket, and with -dW a warning is an error.
 		if _, err := clustertest.RunProgram(t.Context(), directory, program, "-c", "-dW", "-f", "haproxy.cfg"); err != nil {
 			t.Errorf("%+v: %v", options, err)
