@@ -115,7 +115,7 @@ func (c *Client) GetRouting(ctx context.Context) (*Routing, error) {
 
 // GetStatus returns the view of whichever endpoint answers. It needs the admin token.
 func (c *Client) GetStatus(ctx context.Context) (*NodeStatus, error) {
-	return fetch[NodeStatus](ctx, c, newGetRequest(nil, []byte("/v1/status")))
+	return fetch[NodeStatus](ctx, c, newGetRequest(nil, []byte(statusPath)))
 }
 
 // Deposit adds to a balance, and opens the account if needed. It and all writes below need the admin token.

@@ -206,7 +206,7 @@ func (c *call) GetDeadline() time.Duration { return c.deadline }
 // IsCancelled implements retrybudget.Call.
 func (c *call) IsCancelled() bool { return c.checkCancellation() != nil }
 
-// checkEndpointConnection replaces connections that stay open, but yield only timeouts and 5xx responses. The failures of
+// checkEndpointConnection replaces connections that stay open, but yield timeouts or 5xx responses, and none from a quorum. The failures of
 // a group's member at its own address do not count, because a new connection would lead to the same node.
 func (c *call) checkEndpointConnection(response httpclient.Response, err error) {
 	host, schedule := c.node.host, &c.node.reconnections
@@ -215,7 +215,9 @@ func (c *call) checkEndpointConnection(response httpclient.Response, err error) 
 	}
 	switch {
 	case err == nil && response.StatusCode < http.StatusInternalServerError:
-		schedule.recordAnswer(response.ReceivedAt)
+		if provesQuorum(c.exchange.Path, response) {
+			schedule.recordAnswer(response.ReceivedAt)
+		}
 	case err != nil && !errors.Is(err, httpclient.ErrTimeout), slices.Contains(c.group.listMembers(), c.node):
 	case schedule.recordFailure(c.exchange.StartedAt+c.wait, httpclient.Now()):
 		host.Reconnect()

@@ -1,9 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 // The first delay outlasts a failover. It doubles, so that an outage of the whole cluster causes few handshakes.
@@ -17,6 +21,13 @@ type reconnectionSchedule struct {
 	mutex sync.Mutex
 	// failingSince is the start of the failures since the last answer or reconnection.
 	failingSince, reconnectedAt, delay time.Duration
+}
+
+// provesQuorum is false for each response that a node can give while it is cut off: a refusal, a replay, or its own view.
+func provesQuorum(path []byte, response httpclient.Response) bool {
+	code := response.StatusCode
+	return (code < http.StatusMultipleChoices || code == http.StatusPaymentRequired || code == http.StatusConflict) &&
+		!response.IsReplayed && string(path) != statusPath && !bytes.HasPrefix(path, []byte(fullRoutingPath))
 }
 
 func (s *reconnectionSchedule) recordAnswer(now time.Duration) { storeCoarseTime(&s.answeredAt, now) }

@@ -25,8 +25,14 @@ func TestClientLeavesAddressThatFailsAllCalls(t *testing.T) {
 					t.Fatal(err)
 				}
 				_, port, _ = net.SplitHostPort(listener.Addr().String())
-				server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-					if address == cutOffAddress {
+				server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case r.URL.Path == statusPath:
+					case r.URL.Path == "/v1/orders/mistyped":
+						w.WriteHeader(http.StatusNotFound)
+					case r.URL.Path == "/v1/orders/replayed":
+						w.Header().Set("Idempotent-Replayed", "true")
+					case address == cutOffAddress:
 						w.WriteHeader(http.StatusServiceUnavailable)
 					}
 					_, _ = io.WriteString(w, `{"sku":"tent"}`)
@@ -43,6 +49,13 @@ func TestClientLeavesAddressThatFailsAllCalls(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer c.Close()
+			go func() { // A node answers these without its peers.
+				for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+					_, _ = c.GetStatus(t.Context())
+					_, _ = c.GetOrder(t.Context(), "mistyped")
+					_, _ = c.GetOrder(t.Context(), "replayed")
+				}
+			}()
 			if _, err := c.GetSKU(t.Context(), "tent"); err != nil {
 				t.Fatalf("GetSKU failed: %v", err)
 			}

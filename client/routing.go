@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	statusPath        = "/v1/status"
 	fullRoutingPath   = "/v1/routing"
 	hostedRoutingPath = "/v1/routing?hosted=true"
 	// termLifetime lets a client outlive its cluster, whose successor starts again at a low term.

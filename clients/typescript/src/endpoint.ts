@@ -54,7 +54,7 @@ export class Endpoint {
   }
 
   /**
-   * Replaces a connection that yields only timeouts and 5xx responses. A TCP load balancer, or a name with several addresses,
+   * Replaces a connection that yields timeouts or 5xx responses, and none from a quorum. A TCP load balancer, or a name with several addresses,
    * selects a node only for a new connection, and a node that is cut off keeps its old ones. An answer was due from dueTime on.
    */
   recordFailure(dueTime: number): void {

@@ -94,8 +94,9 @@ export class Transport {
       } catch (error) {
         failure = error;
       }
-      if (reply && reply.status < 500) endpoint.recordAnswer();
-      else if (!request.signal?.aborted) endpoint.recordFailure(startTime + (request.waitMs ?? 0));
+      // A node that is cut off still refuses bad requests, and replays outcomes.
+      if (reply && (reply.status < 300 || declineStatuses.includes(reply.status)) && !reply.isReplayed) endpoint.recordAnswer();
+      else if ((!reply || reply.status >= 500) && !request.signal?.aborted) endpoint.recordFailure(startTime + (request.waitMs ?? 0));
       if (reply && (reply.status < 300 || (request.key !== undefined && declineStatuses.includes(reply.status)))) return reply;
       if (reply) failure = new ApiError(reply.body as Problem);
       // A refusal says nothing about an earlier attempt, except for a 422, which names a stored outcome.

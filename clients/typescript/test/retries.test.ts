@@ -159,6 +159,11 @@ test("a host name's final dot is not sent in SNI", async (t) => {
 
 test("a connection whose calls all fail is replaced, at the name's next address", async (t) => {
   const { server: cutOffServer } = await startMock(t, [503]);
+  cutOffServer.removeAllListeners("stream").on("stream", (stream, headers) => {
+    const status = headers[":method"] === "GET" ? 404 : 503;
+    stream.on("error", () => {}).resume().respond({ ":status": status });
+    stream.end(JSON.stringify({ status, code: "code" }));
+  });
   const { port } = cutOffServer.address() as AddressInfo;
   const server = http2.createServer((_request, response) => response.writeHead(201).end("{}"));
   await once(server.listen(port, "127.0.0.3"), "listening");
@@ -166,7 +171,9 @@ test("a connection whose calls all fail is replaced, at the name's next address"
   t.mock.method(dns, "lookup", (_host: string, _options: unknown, callback: (...results: unknown[]) => void) => setImmediate(callback, null, addresses));
   const connectMock = t.mock.method(http2, "connect");
   const client = new Client({ endpoints: [`http://localhost:${port}`], token: "token", attemptTimeoutMs: 60_000 });
-  t.after(() => (client.close(), server.close()));
+  // A node answers a malformed ID without its peers.
+  const reader = setInterval(() => void client.getOrder("mistyped").catch(() => {}), 50);
+  t.after(() => (clearInterval(reader), client.close(), server.close()));
   assert.equal((await client.checkOut("alice", "k", cart)).status, "committed");
   assert.equal(connectMock.mock.callCount(), 2);
 });

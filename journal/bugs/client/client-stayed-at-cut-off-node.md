@@ -12,6 +12,9 @@
 The node has no memory of a client with which to back off, a gateway has no replica set, and the Go client would have dialed the same address again.
 A client knows whether any of its calls succeeds. One failed group among several causes no reconnection, and a total outage causes one after 2, 6 and 14 s, and then every 16 s.
 
+**The first fix was incomplete,** as another tester (a model) showed. Any status below 500 counted as an answer, so one mistyped order ID a second kept both clients at the node: 0 of 260 and 0 of 275 checkouts.
+Only a response that needs a quorum now counts: a success or a decline that is no replay, and no status or routing. Other responses count neither way.
+
 **Tests.** `TestClientLeavesAddressThatFailsAllCalls`, `TestReconnectionsBackOffAndNeedUninterruptedFailures`, and the three tests of these rules in `retries.test.ts`.
 `go_client_stays_at_cut_off_address.py` now has 204 lookups and no failure.
 
