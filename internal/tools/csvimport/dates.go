@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 const (
@@ -39,11 +40,40 @@ var foreignMonthAbbreviations = [...]string{
 	"set|sett|wrz|eyl|сен|сент", "okt|ott|out|paź|eki|окт", "lis|kas|ноя|нояб", "dez|déc|dic|des|gru|ara|дек",
 }
 
-// datePattern matches the three parts of a date that has its year first or last, and the character before them.
-var datePattern = regexp.MustCompile(strings.ReplaceAll(
-	`(?:^|[^\d.])(?:(\d{4})[-/.年] ?(\d\d?)[-/.月] ?(\d\d?)|(\d\d?)[-/.] ?(\d\d?)[-/.] ?(\d{4}|\d\d)\b|`+
-		`(\d\d?)\w{0,2}[-. ]+(?:de )?MONTH[-., ]+(?:de )?(\d{4}|\d\d)\b)|(?:^|\PL)MONTH[. ]+(\d\d?)\w{0,2}[, ]+(\d{4})\b`,
-	"MONTH", `(`+strings.Join(slices.Concat(monthNames[:], foreignMonthAbbreviations[:]), "|")+`)`))
+// These match the three parts of a date that has its year first or last, and the character before them.
+const (
+	numericDateSyntax = `(\d{4})[-/.年] ?(\d\d?)[-/.月] ?(\d\d?)|(\d\d?)[-/.] ?(\d\d?)[-/.] ?(\d{4}|\d\d)\b`
+	dateSyntax        = `(?:^|[^\d.])(?:` + numericDateSyntax + `|(\d\d?)\w{0,2}[-. ]+(?:de )?MONTH[-., ]+(?:de )?(\d{4}|\d\d)\b)|` +
+		`(?:^|\PL)MONTH[. ]+(\d\d?)\w{0,2}[, ]+(\d{4})\b`
+)
+
+var (
+	monthAlternatives  = strings.Join(slices.Concat(monthNames[:], foreignMonthAbbreviations[:]), "|")
+	monthWords         = slices.Sorted(strings.SplitSeq(monthAlternatives, "|"))
+	datePattern        = regexp.MustCompile(strings.ReplaceAll(dateSyntax, "MONTH", `(`+monthAlternatives+`)`))
+	numericDatePattern = regexp.MustCompile(`(?:^|[^\d.])(?:` + numericDateSyntax + `)`)
+)
+
+// selectDatePattern returns the cheapest pattern that finds all dates of a lowercase cell, or nil if it has none.
+// datePattern would take most of an import's time, since every ignored cell beside a sale price is searched.
+func selectDatePattern(cell string) *regexp.Regexp {
+	numberCount := 0
+	for range strings.FieldsFuncSeq(cell, func(r rune) bool { return r < '0' || r > '9' }) {
+		numberCount++
+	}
+	if numberCount < 2 {
+		return nil
+	}
+	for word := range strings.FieldsFuncSeq(cell, func(r rune) bool { return !unicode.IsLetter(r) }) {
+		if _, isMonth := slices.BinarySearch(monthWords, word); isMonth {
+			return datePattern
+		}
+	}
+	if numberCount < 3 {
+		return nil
+	}
+	return numericDatePattern
+}
 
 // dateRemainderPattern matches what a cell of one date or an interval has beside its dates: separators, and times with their zones.
 var dateRemainderPattern = regexp.MustCompile(`^(?:[-–~/.,\s]|to|t?\d\d?:\d\d[\d:.]*(?: ?[ap]m)?(?: ?[a-z]{1,4})?(?: ?[-+][\d:]+)?)*$`)
@@ -70,7 +100,11 @@ func findDates(cell string) (dates []cellDate) {
 		return nil
 	}
 	cell = strings.ToLower(cell)
-	for _, match := range datePattern.FindAllStringSubmatch(cell, -1) {
+	pattern := selectDatePattern(cell)
+	if pattern == nil {
+		return nil
+	}
+	for _, match := range pattern.FindAllStringSubmatch(cell, -1) {
 		parts := slices.DeleteFunc(match[1:], func(part string) bool { return part == "" })
 		year, readings := parts[2], [][2]string{{parts[0], parts[1]}, {parts[1], parts[0]}}
 		if len(parts[0]) == 4 {

@@ -25,6 +25,9 @@ Under a heading that does not name the sale, two-digit years and foreign months 
 Still undetected under such a heading: other spellings, and a column that also has dates in undiscounted rows. Its cells equal those of restock dates, so only a list of headings could tell them apart (`TestSaleDatesAlsoInUndiscountedRowsAreIgnoredAsExpected`).
 The test that accepted a `Last sale date` in 2999 now has 2020, as in the tester's file, and the future date must be refused.
 
+A fourth tester (a model) found that the search had made a WooCommerce export of 120,000 SKUs take 35 s of CPU time instead of 1.4: every ignored cell met a pattern of 250 names.
+A cell now needs two numbers and a month's name for that pattern, and three numbers for a numeric one. Reading a similar file went from 17.2 to 1.6 s, in one run each on a busy machine (`TestOrdinaryCellsAvoidSearchForMonthNames`, `TestSelectedPatternFindsSameDates`).
+
 **Rejected:** aliases for WooCommerce's dates. They have no zone, so no export would load, and one with only untimed sale prices would be refused or would clear stored sales.
 Dropping the old limit silently would sell past a limit that the operator may expect to stay.
 
