@@ -337,6 +337,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A participant voted while it was being restored](bugs/backup/restoring-participant-voted.md)
 - [`resume-writes` opened a half-restored cluster](bugs/backup/resume-writes-during-restore.md)
 - [`salvage` refused histories with different resizes, and omitted earlier releases' undecided transfers (part of N175)](bugs/backup/salvage-refused-different-resizes.md)
+- [Overdue holds never expired after a second restore](bugs/backup/second-restore-kept-overdue-holds.md)
 - [The first backup after the upgrade invalidated an interrupted restore](bugs/backup/upgrade-invalidated-interrupted-restore.md)
 - [A stored write was answered `writes_stopped`](bugs/backup/writes-stopped-after-stored-copy.md)
 

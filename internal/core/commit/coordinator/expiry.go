@@ -282,8 +282,12 @@ func (l *leader) proposeHoldsEnded(activeFrom int64) {
 // skipEndedHolds follows a restore. A leader that has restarted during it has no counts, and scans all restored holds.
 func (l *leader) skipEndedHolds(now time.Time, unpaired holds.UnpairedCounts) {
 	activeFrom := unpaired.FindActiveFrom(l.timestamps.IssueTimestamp(now))
-	l.expirer.next, l.expirer.dueAt, l.expirer.activeFrom = holds.Position{ExpiresAt: activeFrom}, activeFrom, activeFrom
+	l.expirer.restartScans(activeFrom)
 	l.proposeHoldsEnded(activeFrom)
+}
+
+func (e *expirer) restartScans(activeFrom int64) {
+	e.next, e.dueAt, e.activeFrom, e.retry = holds.Position{ExpiresAt: activeFrom}, activeFrom, activeFrom, nil
 }
 
 // startExpiry takes the encoded schema.ReleaseHold of a hold that is active unless it is in ended. It skips one whose

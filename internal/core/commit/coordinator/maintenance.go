@@ -138,8 +138,11 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 		c.areSalesVerified = false // The backup can have a loss that no release recorded.
 		reader := codec.NewReader(action.Items)
 		c.addLosses(schema.ReadAcceptedLosses(&reader))
+		c.holdsActiveFrom = 0 // It says nothing of the restored holds.
 		if unpaired := c.table.Holds.Unpaired; unpaired != nil && c.getRefusal() == schema.OK {
 			c.leader.skipEndedHolds(now, unpaired)
+		} else if c.leader != nil {
+			c.leader.expirer.restartScans(0)
 		}
 		c.table.Holds.Unpaired = nil
 	case action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents:

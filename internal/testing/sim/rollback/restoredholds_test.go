@@ -80,3 +80,24 @@ func TestExpiryAfterRestoreSkipsEndedHolds(t *testing.T) {
 		})
 	}
 }
+
+func TestOverdueHoldExpiresAfterRestoreThatFollowsEmptyOne(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		record, hold := createPastHold(s, "hold", time.Hour, 2*time.Hour)
+		order := s.AwaitOutcome(s.Send(s.NewCheckout("order", 1)), schema.OK)
+		startNewCluster(s)
+		s.ClearFaultsAndWaitForRecovery()
+		for _, action := range []schema.Maintenance{{Action: schema.StopWrites}, {Action: schema.StartRestore, BackupID: 1}, {Action: schema.FinishRestore, BackupID: 1}} {
+			for _, group := range sim.ScenarioGroups {
+				s.Maintain(group, action)
+			}
+		}
+		s.RunFor(time.Second)
+		s.Network.Intercept = isVerificationQuery // The first leader expires nothing.
+		restoreOrderAndHolds(s, order, 1, []schema.Record{record})
+		s.GetLeader(sim.OrderGroup).StopProcess(false)
+		s.Network.Intercept = nil
+		s.RunFor(3 * time.Second)
+		s.RequireHoldStatus(hold, schema.HoldExpired)
+	})
+}
