@@ -100,7 +100,8 @@ func restoreOrderAndHolds(s *sim.Scenario, order schema.Record, heldQuantity int
 	charge := schema.Charge{Attempt: order.Attempt, Customer: sim.CustomerName, Amount: sim.UnitPrice, CreatedAt: order.CreatedAt}
 	sku, account := schema.Row{Name: sim.SKUName, Supplied: 1 + heldQuantity}, schema.Row{Name: sim.CustomerName, Supplied: sim.UnitPrice}
 	for _, group := range sim.ScenarioGroups {
-		s.Maintain(group, schema.Maintenance{Action: schema.StopWrites})
+		modeVersion := s.Maintain(group, schema.Maintenance{Action: schema.GetState}).ModeVersion
+		s.Maintain(group, schema.Maintenance{Action: schema.StopWrites, Number: modeVersion})
 		s.Maintain(group, schema.Maintenance{Action: schema.StartRestore, BackupID: backupID, Number: order.Attempt.Term})
 	}
 	itemCounts := map[layout.GroupID]uint64{}
