@@ -22,5 +22,6 @@ func TestFormatsAreFrozen(t *testing.T) {
 		topology.Groups = nil
 		return encodeCopy(topology, false)
 	})
+	values.Add("message.ZoneStability", stability{11, startTime}.encode(startTime.Add(time.Second)))
 	golden.Require(t, "metadata", values)
 }

@@ -17,6 +17,8 @@ const (
 	// reportLifetimeTicks, plus recentTicks at the submitter, is below layout.MinDeadNodeTimeout. So a zone is seen to
 	// be down before any of its members counts as dead.
 	reportLifetimeTicks = 6
+	// firstReportTicks is the time in which each running node reports to a new leader.
+	firstReportTicks = unassignedReportTicks + recentTicks
 	// requestTimeoutTicks limits the wait for a request's turn.
 	requestTimeoutTicks = 3
 
@@ -63,8 +65,8 @@ type leader struct {
 	merged *layout.Topology
 	// isCurrent means that no quorum of a replica set can have a change that the log lacks.
 	isCurrent bool
-	// stableTick is the last tick at which a zone was down, or at which isCurrent was false.
-	stableTick uint64
+	// hasObservedZones means that StateMachine.stability is this leader's own.
+	hasObservedZones bool
 	// proposalTick is that of the last proposed change.
 	proposalTick uint64
 	obstacles    error
@@ -84,7 +86,7 @@ func (l *leader) addRequest(request Request) {
 func (l *leader) flush(now time.Time) time.Time {
 	isTick := l.advance(now)
 	if isTick {
-		l.tick()
+		l.tick(now)
 	}
 	switch {
 	case l.isProposing:
@@ -101,7 +103,7 @@ func (l *leader) flush(now time.Time) time.Time {
 	return l.tickAt
 }
 
-func (l *leader) tick() {
+func (l *leader) tick(now time.Time) {
 	maps.DeleteFunc(l.reports, func(node layout.NodeID, _ Report) bool { return l.tickCount-l.reportTicks[node] > reportLifetimeTicks })
 	for len(l.requests) > 0 && l.requests[0].expiryTick < l.tickCount {
 		l.requests[0].OnDone(nil, fmt.Errorf("%w: its leader needs a commit, and reports from a quorum of every replica set", ErrUnavailable))
@@ -111,11 +113,9 @@ func (l *leader) tick() {
 		return
 	}
 	c := newCluster(l.topology, l.reports)
-	if !l.isCurrent || c.findDownZone() != "" {
-		l.stableTick = l.tickCount
-	}
+	l.observeZones(now, l.isCurrent && c.findDownZone() == "")
 	// If all members are on old disks, only a spare or a gateway has the later topology. Each gets the time to report.
-	mayHaveUnheardNodes := l.tickCount <= unassignedReportTicks+recentTicks && slices.ContainsFunc(c.machines, func(m *machine) bool {
+	mayHaveUnheardNodes := l.tickCount <= firstReportTicks && slices.ContainsFunc(c.machines, func(m *machine) bool {
 		return m.State == layout.UnassignedMachine && (m.report == nil || m.report.Stamp != l.stamp)
 	})
 	l.isCurrent = l.isCurrent || !mayHaveUnheardNodes && c.isKnownToQuorums(l.stamp)
@@ -189,7 +189,10 @@ func (l *leader) runController(now time.Time) {
 	}
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
-	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now, l.tickCount - l.proposalTick}
+	o := observation{reports: l.reports, stamp: l.stamp, now: now, unchangedTicks: l.tickCount - l.proposalTick}
+	if l.hasObservedZones && l.tickCount > firstReportTicks { // Before, a member without a report may be running.
+		o.stableTicks = l.stability.tickCount
+	}
 	// The reports of the nodes that a deletion frees precede it.
 	if advanceResize(next, o); next.HasSameGroups(l.topology) && hasHadSpares(next) {
 		l.obstacles = startReplacement(next, o)

@@ -25,7 +25,7 @@ type observation struct {
 	reports Reports
 	// stamp is that of the topology. A report with another one may describe an earlier machine.
 	stamp layout.Stamp
-	// stableTicks is for how long this leader has seen no zone down.
+	// stableTicks is for how long this leader and its predecessors have seen no zone down.
 	stableTicks uint64
 	now         time.Time
 	// unchangedTicks is for how long this leader has proposed nothing.

@@ -27,13 +27,17 @@ func StartResize(desired []layout.Group) Change {
 				return err
 			}
 		}
-		// The metadata group is with the first order group of the cluster file.
-		first := t.Groups[slices.IndexFunc(t.Groups, func(g layout.PlacedGroup) bool { return g.Kind == layout.Order })]
+		first := findFirstOrderGroup(t)
 		if !slices.ContainsFunc(desired, func(g layout.Group) bool { return g.GetReplicaSet() == first.GetReplicaSet() }) {
 			return fmt.Errorf("no group remains on the nodes of %s, which host the metadata group", first.Name)
 		}
 		return t.PlanGroups(desired)
 	}
+}
+
+// findFirstOrderGroup returns the group of the cluster file whose members host the metadata group.
+func findFirstOrderGroup(t *layout.Topology) *layout.PlacedGroup {
+	return &t.Groups[slices.IndexFunc(t.Groups, func(g layout.PlacedGroup) bool { return g.Kind == layout.Order })]
 }
 
 // RequireStepCount fails transiently until the metadata group has learned of the cutovers that the requester knows.

@@ -27,6 +27,8 @@ type StateMachine struct {
 	topology *layout.Topology
 	stamp    layout.Stamp
 	leader   *leader // nil on a follower
+	// stability is not replicated; see stability.go.
+	stability stability
 }
 
 // FileReloaded is the event that replaces the argument of NewStateMachine, so that a leader registers later certificates.
@@ -99,8 +101,12 @@ func (s *StateMachine) StopLeading() {
 }
 
 // Receive implements message.Actor.
-func (s *StateMachine) Receive(_ time.Time, m message.Message) {
+func (s *StateMachine) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
+	case nil:
+		if messageType, reader := m.Open(); messageType == message.ZoneStability {
+			s.receiveStability(now, m.From, &reader)
+		}
 	case topologyAdopted:
 		s.adopted = event.topology
 	case FileReloaded:

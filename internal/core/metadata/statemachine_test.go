@@ -21,9 +21,17 @@ type testLeader struct {
 	now       time.Time
 	commands  [][]byte
 	callbacks []replication.ReadCallback
+	// peer, unless it is nil, gets the messages for the other members.
+	peer *testLeader
 }
 
-func (l *testLeader) Send(message.Message)   {}
+func (l *testLeader) Send(m message.Message) {
+	if l.peer != nil && m.Event == nil {
+		l.peer.now = l.now
+		l.peer.Receive(l.now, m)
+	}
+}
+
 func (l *testLeader) Propose(command []byte) { l.commands = append(l.commands, command) }
 func (l *testLeader) ConfirmRead(callback replication.ReadCallback) {
 	l.callbacks = append(l.callbacks, callback)

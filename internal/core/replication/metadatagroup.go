@@ -25,11 +25,23 @@ func (g *raftGroup) tickMetadataGroup() {
 	if g.host.tickCount%metadataCheckTicks != 0 {
 		return
 	}
-	if g.state == recovery.Detached && g.leaderID == raft.None && g.set.groups[0].state == recovery.Verified {
-		g.logger.Warn("discarding the log of the metadata group, which no checkpoint has attached")
-		g.discardDetachedLog()
+	if g.isDamaged() && g.leaderID == raft.None && g.set.groups[0].state == recovery.Verified {
+		g.giveUpMetadata()
 	}
 	if g.log.getLast().Index > g.log.checkpoint.Index {
 		g.rewriteLog()
+	}
+}
+
+// giveUpMetadata accepts the loss of a damaged replica on the member's latest disk. Its recovery still awaits all five reports,
+// so it misses no later history. The next leader restores the topology from the nodes' copies, as after a return to old disks.
+func (g *raftGroup) giveUpMetadata() {
+	if g.state == recovery.Detached {
+		g.logger.Warn("discarding the log of the metadata group, which no checkpoint has attached")
+		g.discardDetachedLog()
+	}
+	if stored := &g.log.state; !stored.IsGivenUp {
+		stored.IsGivenUp = true
+		g.writeReplicaState()
 	}
 }

@@ -112,7 +112,9 @@ func (g *raftGroup) expireLeaderReports() {
 func (g *raftGroup) evaluateReports() recovery.Decision {
 	v := &g.verification
 	v.round.reports[g.self] = g.createReport()
-	return recovery.Evaluate(&recovery.Round{Self: g.self, Reports: v.round.reports, Committed: v.initial.committed, GivenUp: g.findGivenUpEpochs()})
+	return recovery.Evaluate(&recovery.Round{
+		Self: g.self, Reports: v.round.reports, Committed: v.initial.committed, GivenUp: g.findGivenUpEpochs(), IsRecomputable: g.isMetadata(),
+	})
 }
 
 // adoptReports takes the target of the second of two equal rounds.

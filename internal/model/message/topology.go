@@ -15,6 +15,9 @@ const (
 	TopologyCopy
 )
 
+// ZoneStability is the type of the messages between the replicas of the metadata group, which package metadata encodes.
+const ZoneStability Type = 72
+
 // Reshard is the type of the messages between the groups of a layout.Step, which package reshard encodes.
 const Reshard Type = 80
 

@@ -29,7 +29,8 @@ type Decision struct {
 }
 
 // Evaluate decides whether the reports of a round give a target. Every member must have replied, unless it is given up.
-// Two members may be damaged or given up. If more are, all of those must be given up, and one intact disk must remain.
+// Two members may be damaged or given up. If more are, all of those must be given up, and one intact disk must remain
+// unless the group is recomputable.
 func Evaluate(round *Round) Decision {
 	s := summarizeRound(round)
 	decision := Decision{
@@ -67,7 +68,7 @@ func (s *summary) findWait(round *Round) Wait {
 		return Wait{Reason: ConflictingHistories, Members: s.contested}
 	case s.pendingEpoch != 0 && s.uncounted.Count() > layout.ReplicaCount-1-layout.QuorumSize:
 		return Wait{Reason: UnstoredEpoch, Members: s.pendingEpoch}
-	case s.hasExcessDamage():
+	case s.hasExcessDamage(round.IsRecomputable):
 		return s.findDamageWait()
 	case s.missingCommits != 0:
 		return Wait{Reason: OutdatedMembers, Members: s.missingCommits}
@@ -93,9 +94,10 @@ func (s *summary) findWaitBesideLeader() Wait {
 }
 
 // hasExcessDamage leaves the awaited detached logs to their own wait, because a checkpoint can still repair them.
-func (s *summary) hasExcessDamage() bool {
+func (s *summary) hasExcessDamage(isRecomputable bool) bool {
 	faulty := s.damaged | s.absent
-	return faulty.Count() > maxDamagedDiskCount && s.damaged&^s.givenUp&^s.awaitedDetached != 0 || faulty&^s.awaitedDetached == layout.AllMembers
+	lacksIntactDisk := faulty&^s.awaitedDetached == layout.AllMembers && !isRecomputable
+	return faulty.Count() > maxDamagedDiskCount && s.damaged&^s.givenUp&^s.awaitedDetached != 0 || lacksIntactDisk
 }
 
 func (s *summary) findDamageWait() Wait {

@@ -15,6 +15,8 @@ type Round struct {
 	Committed raftlog.Position
 	// GivenUp has the members whose disks an operator has given up, and that have not started a recovery since.
 	GivenUp layout.MemberSet
+	// IsRecomputable means that the group's state has copies elsewhere, so that it needs no intact disk.
+	IsRecomputable bool
 }
 
 // selectMembers returns the members that have replied and satisfy isMatch.

@@ -66,7 +66,9 @@ func TestStuckMetadataGroupDoesNotKeepLogSegments(t *testing.T) {
 				n.StopProcess(false)
 				n.EraseMetadataStore()
 			}
+			expectNewMetadataHistory(s)
 			s.HealFaults()
+			cutMetadataGroup(s)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
