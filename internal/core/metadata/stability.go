@@ -18,7 +18,7 @@ const maxUnobservedDuration = layout.MinDeadNodeTimeout
 
 // stability is a leader's observation of the zones.
 type stability struct {
-	// tickCount counts the consecutive observations at which no zone was down, and the leader was current.
+	// tickCount is the time since a leader last saw a zone down, or was not current.
 	tickCount uint64
 	// observedAt is by this node's clock, and zero without an observation.
 	observedAt time.Time
@@ -30,16 +30,18 @@ func (s stability) encode(now time.Time) []byte {
 
 // observeZones runs at each tick.
 func (l *leader) observeZones(now time.Time, isStable bool) {
-	switch {
+	switch gap := now.Sub(l.stability.observedAt); {
 	case !isStable && !l.hasObservedZones && l.tickCount <= reportLifetimeTicks: // The first reports are still arriving.
 		l.sendToMembers([]byte{byte(message.ZoneStability)})
 		return
 	case !isStable:
 		l.stability.tickCount = 0
-	case !l.hasObservedZones && now.Sub(l.stability.observedAt).Abs() > maxUnobservedDuration:
-		l.stability.tickCount = 1
-	default:
+	case l.hasObservedZones:
 		l.stability.tickCount++
+	case gap >= 0 && gap <= maxUnobservedDuration:
+		l.stability.tickCount += uint64(gap / tickInterval)
+	default:
+		l.stability.tickCount = 1
 	}
 	l.hasObservedZones, l.stability.observedAt = true, now
 	l.sendToMembers(l.stability.encode(now))

@@ -71,10 +71,10 @@ func TestNewLeaderKnowsThatZoneHasJustReturned(t *testing.T) {
 	l.reports[7], l.reports[8] = healthy[7], healthy[8]
 	l.runTicks(10)
 	l = l.electRestartedMember(t, time.Second)
-	if l.runTicks(10); l.isDeadMemberReplaced() {
+	if l.runTicks(9); l.isDeadMemberReplaced() {
 		t.Fatal("the member is replaced within dead_node_timeout of the zone's return")
 	}
-	if l.runTicks(3); !l.isDeadMemberReplaced() {
+	if l.runTicks(1); !l.isDeadMemberReplaced() {
 		t.Fatal("the member is not replaced dead_node_timeout after the zone's return")
 	}
 }

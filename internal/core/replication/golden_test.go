@@ -96,6 +96,12 @@ func TestFormatsAreFrozen(t *testing.T) {
 	g.announcer.AnswerQuery(time.Time{}, message.Address{})
 	recorder.AddPayload(values, "LeaderHint")
 
+	g.host.Layout = layout.New([]layout.Group{{EndSlot: layout.SlotCount, State: layout.ImportingGroup}, {ID: 1, EndSlot: layout.SlotCount}}, 1)
+	g.verification.round.nonce = 12
+	g.requestPermit()
+	recorder.AddPayload(values, "CreationQuery")
+	values.Add("message.CreationPermit", EncodePermit(11, 12))
+
 	golden.AddAppended(values, "recovery.Report", (*recovery.Report).Append)
 	golden.AddSamples(values, "replication.checkpointMetadata", func(m *checkpointMetadata) []byte {
 		m.missingPoints = nil

@@ -158,6 +158,8 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	switch member := g.FindMember(m.From.Node); {
 	case messageType == message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
+	case messageType == message.CreationPermit:
+		g.receivePermit(&reader)
 	case member < 0 || member == g.self:
 	default:
 		g.receiveFromMember(now, member, messageType, reader)

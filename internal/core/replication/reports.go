@@ -20,6 +20,8 @@ type reportRound struct {
 	reports [layout.ReplicaCount]*recovery.Report
 	// receivedTicks count the ticks of the liveness.Clock.
 	receivedTicks [layout.ReplicaCount]int
+	// hasPermit is explained in permit.go.
+	hasPermit bool
 	// previousFingerprint is that of the last round that gave a target.
 	previousFingerprint recovery.Fingerprint
 }
@@ -114,6 +116,7 @@ func (g *raftGroup) evaluateReports() recovery.Decision {
 	v.round.reports[g.self] = g.createReport()
 	return recovery.Evaluate(&recovery.Round{
 		Self: g.self, Reports: v.round.reports, Committed: v.initial.committed, GivenUp: g.findGivenUpEpochs(), IsRecomputable: g.isMetadata(),
+		NeedsPermit: g.needsPermit(), HasPermit: v.round.hasPermit,
 	})
 }
 

@@ -59,6 +59,9 @@ func (g *raftGroup) tickAwaitingTarget() {
 	if g.host.tickCount%recoveryRequestTicks == 0 {
 		g.expireLeaderReports()
 		g.requestReports(g.verification.round.nonce)
+		if g.needsPermit() && g.evaluateReports().Wait.Reason == recovery.CreationPermit {
+			g.requestPermit()
+		}
 	}
 }
 

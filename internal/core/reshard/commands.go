@@ -3,6 +3,7 @@ package reshard
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -25,6 +26,8 @@ const (
 	commitCutover
 	// adoptLayout has a layout. It retires a source, activates a target, and gives other groups their new peers.
 	adoptLayout
+	// startTarget has a target, and precedes the first page for it. It needs version.Second.
+	startTarget
 )
 
 // cutoverSubject is the subject of a freeze and of a commit in the reconcile.Gate. A collision only delays one key or SKU.
@@ -77,6 +80,10 @@ func (r *Resharder) Apply(now time.Time, encoded []byte) {
 		}
 	case adoptLayout:
 		r.applyLayout(now, reader.PeekRest())
+	case startTarget:
+		if target := layout.GroupID(reader.ReadUint()); !slices.Contains(r.startedTargets, target) {
+			r.startedTargets = append(r.startedTargets, target)
+		}
 	default:
 		panic(fmt.Sprintf("group %s: committed command of type %d: unknown action %d", r.Group.Name, command.Reshard, a))
 	}

@@ -14,6 +14,7 @@
 //
 // Ordering obligations:
 //
+//   - A source logs a target before its first page, and from then on permits no other first election of it (permit.go).
 //   - Only the driver's log ends a freeze. No timer of another source does.
 //   - All sources have retired before any group learns of the next layout, and a retired group confirms no peer's history.
 //   - A group uses a new peer only after it has logged the layout with that peer.

@@ -15,5 +15,7 @@ func TestFormatsAreFrozen(t *testing.T) {
 	golden.AddAppended(values, "message.Reshard/pageQuery", (*pageQuery).append)
 	golden.AddAppended(values, "message.Reshard/page", (*page).append)
 	golden.AddSamples(values, "reshard.changeCursor", (*changeCursor).encode)
+	l.phase, l.startedTargets = Frozen, []layout.GroupID{13, 14}
+	values.Add("reshard.replicatedState with startedTargets", l.AppendState(nil))
 	golden.Require(t, "reshard", values)
 }

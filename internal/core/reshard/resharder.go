@@ -191,8 +191,12 @@ func (l *leader) isDriver() bool {
 func (r *Resharder) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case nil:
-		if messageType, reader := m.Open(); messageType == message.Reshard && r.leader != nil {
+		switch messageType, reader := m.Open(); {
+		case r.leader == nil:
+		case messageType == message.Reshard:
 			r.leader.receivePayload(now, m.From, &reader)
+		case messageType == message.CreationQuery:
+			r.leader.answerCreationQuery(m.From, &reader)
 		}
 	case message.LayoutChanged:
 		r.publishSummary()

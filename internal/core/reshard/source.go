@@ -17,6 +17,8 @@ type source struct {
 	isExporting map[layout.GroupID]bool
 	// transactionCounts has Machine.CountTransactions as of each target's last page.
 	transactionCounts map[layout.GroupID]uint64
+	// proposedTargets has those whose startTarget this leader has proposed.
+	proposedTargets []layout.GroupID
 	// freezingID and abortingID are those of the last such proposals.
 	freezingID, abortingID uint64
 	// sendAt is when the driver is next asked for its decision, or told of the retirement. isRetiredNoticeDue overrides it.
@@ -35,7 +37,7 @@ func (l *leader) receivePageQuery(now time.Time, from message.Address, target *l
 	if reader.Err() == nil && l.isDriver() {
 		l.driver.observeTarget(now, target.ID, &query)
 	}
-	if reader.Err() != nil || !l.canExport() {
+	if reader.Err() != nil || !l.canExport() || !l.prepareExport(target.ID) {
 		return
 	}
 	reply := codec.AppendUint(l.newPayload(pageReply), query.nonce)

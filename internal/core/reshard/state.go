@@ -41,7 +41,12 @@ type replicatedState struct {
 	firstOwnIndex uint64
 	// lineage is set at a target's activation.
 	lineage Lineage
+	// startedTargets has the groups to which this one may have exported a page from version.Second on.
+	startedTargets []layout.GroupID
 }
+
+// startedTargetsFlag in the stored phase means that startedTargets ends the state.
+const startedTargetsFlag = 0x80
 
 // position is how far a target has copied one source.
 type position struct {
@@ -106,7 +111,11 @@ func (s *replicatedState) findReadyCutover(sources []*layout.Group) (cutover lay
 
 // AppendState appends the replicated state.
 func (r *Resharder) AppendState(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(append(buffer, byte(r.phase)), r.cutoverID), r.firstOwnIndex)
+	header := byte(r.phase)
+	if len(r.startedTargets) > 0 {
+		header |= startedTargetsFlag
+	}
+	buffer = codec.AppendUint(codec.AppendUint(append(buffer, header), r.cutoverID), r.firstOwnIndex)
 	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, r.encodedLayout), r.committedLayout), uint64(len(r.imports)))
 	for i := range r.imports {
 		imported := &r.imports[i]
@@ -114,6 +123,12 @@ func (r *Resharder) AppendState(buffer []byte) []byte {
 	}
 	if r.Group.Step > 0 {
 		buffer = r.lineage.append(buffer)
+	}
+	if len(r.startedTargets) > 0 {
+		buffer = codec.AppendUint(buffer, uint64(len(r.startedTargets)))
+		for _, target := range r.startedTargets {
+			buffer = codec.AppendUint(buffer, uint64(target))
+		}
 	}
 	return buffer
 }
@@ -128,13 +143,19 @@ func (r *Resharder) ResetState() {
 
 // ReadState reads a value written by AppendState. It follows ResetState.
 func (r *Resharder) ReadState(reader *codec.Reader) {
-	r.phase, r.cutoverID, r.firstOwnIndex = Phase(reader.ReadUint8()), reader.ReadUint(), reader.ReadUint()
+	header := reader.ReadUint8()
+	r.phase, r.cutoverID, r.firstOwnIndex = Phase(header&^startedTargetsFlag), reader.ReadUint(), reader.ReadUint()
 	r.encodedLayout, r.committedLayout = bytes.Clone(reader.ReadBytes()), bytes.Clone(reader.ReadBytes())
 	for range reader.ReadCount() {
 		r.imports = append(r.imports, sourceImport{layout.GroupID(reader.ReadUint()), readPosition(reader), readInheritance(reader), reader.ReadUint()})
 	}
 	if r.Group.Step > 0 {
 		r.lineage = readLineage(reader)
+	}
+	if header&startedTargetsFlag != 0 {
+		for range reader.ReadCount() {
+			r.startedTargets = append(r.startedTargets, layout.GroupID(reader.ReadUint()))
+		}
 	}
 	defer r.publishSummary()
 	if len(r.encodedLayout) == 0 {

@@ -51,7 +51,7 @@ func (s Summary) PredictApply(encoded []byte) *Summary {
 		default:
 			s.layout, s.HasAllRows, s.Phase, s.CutoverID = next, true, Serving, 0
 		}
-	case importPage:
+	case importPage, startTarget:
 	}
 	return &s
 }

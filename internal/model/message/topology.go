@@ -21,6 +21,12 @@ const ZoneStability Type = 72
 // Reshard is the type of the messages between the groups of a layout.Step, which package reshard encodes.
 const Reshard Type = 80
 
+// The types between the replicas of a new group and the group whose slots it takes, which package replication encodes.
+const (
+	CreationQuery Type = iota + 81
+	CreationPermit
+)
+
 // LayoutChanged is the event that gives a node's gateways, replicas and replication.Host a later layout.
 type LayoutChanged struct{ Layout *layout.Layout }
 

@@ -28,7 +28,12 @@ type resizeState struct {
 }
 
 // RunWithResizes is Run with one to three resizes to random placements. The faults aim at their steps. Some are cancelled.
-func RunWithResizes(seed uint64) Result {
+func RunWithResizes(seed uint64) Result { return runWithResizes(seed, false) }
+
+// RunWithResizesAfterUpgrade is RunWithResizes in the highest cluster version.
+func RunWithResizesAfterUpgrade(seed uint64) Result { return runWithResizes(seed, true) }
+
+func runWithResizes(seed uint64, isUpgraded bool) Result {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := DrawConfig(random)
 	config.hasTopology, config.hasResizes, config.roundCount = true, true, min(config.roundCount, 8)
@@ -38,6 +43,9 @@ func RunWithResizes(seed uint64) Result {
 		w := newWorkload(s)
 		w.createRows()
 		s.RunUntil("the initial rows", s.History.IsAnswered)
+		if isUpgraded {
+			s.FinalizeUpgrade()
+		}
 		for range 2 {
 			w.startRound()
 			s.RunFor(3 * s.GetCommitTime())

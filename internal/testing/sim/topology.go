@@ -142,6 +142,15 @@ func (s *Simulation) CommitSetting(name, value string) *layout.Topology {
 	return committed
 }
 
+// FinalizeUpgrade returns once all running nodes have stored the highest cluster version.
+func (s *Simulation) FinalizeUpgrade() {
+	finalized, err := s.ChangeTopology(metadata.FinalizeUpgrade)
+	if err != nil {
+		Failf("the metadata group refuses the finalization: %v", err)
+	}
+	s.AwaitTopology(finalized.Epoch)
+}
+
 // AwaitTopology waits until all running nodes have stored the same topology, and returns it.
 func (s *Simulation) AwaitTopology(minEpoch uint64) (topology *layout.Topology) {
 	s.RunUntil(fmt.Sprint("the same topology on every node, from epoch ", minEpoch), func() bool {

@@ -15,4 +15,15 @@ A disk now raises the number once its log has the group. Raising it before the c
 **Tests.** `TestEmptyDisksDoNotCreateTargetAgain`, `TestDisksWithoutLogsDoNotCreateTargetAgain`, and `TestResizeRaisesFirstCreatableGroup` on real processes.
 
 **Cost.** One small file, which is written once more per new group. A resize whose new set has three erased disks is cancelled after its timeout, and has to be started again.
-The file follows the log by one tick and one write. A copy of a whole disk from before that can still create the group, since it is exactly what a founding member has.
+The file follows the log by one tick and one write.
+
+## Old copies of the spares' disks
+
+**Found by** reading (a model), and reproduced in the simulator: five members rebooted onto copies from before the resize, and created the group again, although it had copied all its rows.
+
+**Cause.** Such a copy is exactly what a founding member has, so no file on it can help. After a reboot, only the source knows that the group has existed.
+
+**Fix.** From cluster version 2 on, the first election needs [the source's permit](target-waits-for-dead-member.md), which ends with the first page. The copies wait with `creation_permit`.
+A group that has had a leader but no page can still start again, and has nothing to lose.
+
+**Test.** `TestCopiesOfSparesDoNotCreateTargetAgain`.

@@ -28,7 +28,8 @@ type Decision struct {
 	IsGroupNew bool
 }
 
-// Evaluate decides whether the reports of a round give a target. Every member must have replied, unless it is given up.
+// Evaluate decides whether the reports of a round give a target. Every member must have replied, unless it is given up
+// or a permit replaces its report.
 // Two members may be damaged or given up. If more are, all of those must be given up, and one intact disk must remain
 // unless the group is recomputable.
 func Evaluate(round *Round) Decision {
@@ -57,10 +58,13 @@ func (s *summary) findWait(round *Round) Wait {
 	if s.leaders != 0 || s.isExcluded {
 		return s.findWaitBesideLeader()
 	}
+	needsPermit := round.NeedsPermit && s.hasNeverHadLeader()
+	// The three others can still store this replica's disk epoch.
+	canOmitMember := needsPermit && (s.unresponsive|s.absent).Count() == 1
 	switch {
 	case s.term == 0:
 		return Wait{Reason: EmptyGroup, Members: s.unresponsive}
-	case s.unresponsive != 0 && (failpoint.Active != failpoint.TargetFromTwoReports || s.unresponsive.Count() > 2):
+	case s.unresponsive != 0 && !canOmitMember && (failpoint.Active != failpoint.TargetFromTwoReports || s.unresponsive.Count() > 2):
 		return Wait{Reason: MissingReports, Members: s.unresponsive}
 	case s.withKnownLoss != 0 && round.hasEntriesAtRiskOfTruncation():
 		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}
@@ -76,6 +80,8 @@ func (s *summary) findWait(round *Round) Wait {
 		return Wait{Reason: DetachedLogs, Members: s.awaitedDetached}
 	case !s.comparable.IsQuorum():
 		return Wait{Reason: TooFewMembers, Members: layout.AllMembers &^ s.comparable}
+	case needsPermit && !round.HasPermit:
+		return Wait{Reason: CreationPermit}
 	}
 	return Wait{}
 }

@@ -103,6 +103,14 @@ var (
 	createGroup  = editReports(0b00011, func(report *Report) { report.Term = CreatedTerm })
 )
 
+func createTarget(hasPermit bool) change {
+	return func(round *Round) {
+		setDamage(layout.AllMembers, raftlog.Empty)(round)
+		editReports(layout.AllMembers, func(report *Report) { report.Term = CreatedTerm })(round)
+		round.NeedsPermit, round.HasPermit = true, hasPermit
+	}
+}
+
 func TestEvaluateWaits(t *testing.T) {
 	for name, c := range map[string]struct {
 		changes  []change
@@ -114,8 +122,18 @@ func TestEvaluateWaits(t *testing.T) {
 		"only an empty disk left": {[]change{setDamage(1, raftlog.Corrupt), removeReports(0b11110)}, Wait{Reason: MissingReports, Members: 0b11110, HasNoIntactDisk: true}},
 		"no data":                 {[]change{setDamage(layout.AllMembers, raftlog.Empty)}, Wait{Reason: EmptyGroup, HasNoIntactDisk: true}},
 		"two founding members":    {[]change{setDamage(layout.AllMembers, raftlog.Empty), createGroup}, Wait{Reason: UnfinishedCreation}},
-		"three empty disks":       {[]change{setDamage(0b00111, raftlog.Empty)}, Wait{Reason: EmptyDisks, Members: 0b00111, DamagedCount: 3}},
-		"three old disks":         {[]change{setDamage(0b11100, raftlog.RolledBack)}, Wait{Reason: OldDisks, Members: 0b11100, DamagedCount: 3}},
+		"target without permit":   {[]change{createTarget(false)}, Wait{Reason: CreationPermit}},
+		"four without permit":     {[]change{createTarget(false), removeReports(0b10000)}, Wait{Reason: CreationPermit}},
+		"three with permit":       {[]change{createTarget(true), removeReports(0b11000)}, Wait{Reason: MissingReports, Members: 0b11000}},
+		"permit after a leader": {
+			[]change{createTarget(true), setLast(0b00010, testTerm, 1), removeReports(0b10000)},
+			Wait{Reason: MissingReports, Members: 0b10000, HasNoIntactDisk: true},
+		},
+		"permit beside unstored epoch": {
+			[]change{createTarget(true), setEpochPending(0b00010), removeReports(0b10000)}, Wait{Reason: UnstoredEpoch, Members: 0b00010},
+		},
+		"three empty disks": {[]change{setDamage(0b00111, raftlog.Empty)}, Wait{Reason: EmptyDisks, Members: 0b00111, DamagedCount: 3}},
+		"three old disks":   {[]change{setDamage(0b11100, raftlog.RolledBack)}, Wait{Reason: OldDisks, Members: 0b11100, DamagedCount: 3}},
 		"mixed damage": {
 			[]change{setDamage(0b00011, raftlog.Empty), setDamage(0b00100, raftlog.Corrupt)}, Wait{Reason: DamagedDisks, Members: 0b00111, DamagedCount: 3},
 		},

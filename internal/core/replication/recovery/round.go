@@ -17,6 +17,8 @@ type Round struct {
 	GivenUp layout.MemberSet
 	// IsRecomputable means that the group's state has copies elsewhere, so that it needs no intact disk.
 	IsRecomputable bool
+	// NeedsPermit means that the group's first election needs HasPermit, which is another group's proof that it has no writes.
+	NeedsPermit, HasPermit bool
 }
 
 // selectMembers returns the members that have replied and satisfy isMatch.

@@ -100,7 +100,7 @@ func (s *summary) classifyEpochCopies(r *Round) {
 	}
 	isReturning := returning.Contains(r.Self)
 	s.pendingEpoch = s.comparable & r.selectMembers(func(report *Report) bool { return report.IsEpochPending || isReturning && report.LogLacksEpoch })
-	s.uncounted = s.pendingEpoch | s.absent
+	s.uncounted = s.pendingEpoch | s.absent | s.unresponsive
 	if isReturning {
 		s.uncounted |= returning &^ s.verified &^ (1 << r.Self)
 	}

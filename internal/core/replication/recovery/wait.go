@@ -37,6 +37,8 @@ const (
 	DetachedLogs WaitReason = "detached_logs"
 	// TooFewMembers means that the members which are not given up are no quorum.
 	TooFewMembers WaitReason = "too_few_members"
+	// CreationPermit precedes the first election of a resize's new group.
+	CreationPermit WaitReason = "creation_permit"
 )
 
 // The reasons of the other states.
@@ -100,6 +102,8 @@ func (w Wait) Describe(formatMembers func(layout.MemberSet) string) string {
 		return fmt.Sprintf("a checkpoint for %s: no other log has the last entries. %s", formatMembers(w.Members), w.describeRemedy())
 	case TooFewMembers:
 		return fmt.Sprintf("three running members: start %s on empty disks", formatMembers(w.Members))
+	case CreationPermit:
+		return "the group that it replaces to confirm that it has copied nothing yet, and otherwise the latest disks of its members"
 	case TargetEntry:
 		return fmt.Sprintf("log entry %d of term %d", w.Position.Index, w.Position.Term)
 	case Checkpoint:

@@ -23,3 +23,7 @@ func TestRandomFaultsWithResizes(t *testing.T) {
 		}
 	}
 }
+
+func TestRandomFaultsWithResizesAfterUpgrade(t *testing.T) {
+	sim.RunSeedsWith(t, sim.RunWithResizesAfterUpgrade, *sim.FirstSeed, (*seedCount+1)/2, "-resize-seed-count")
+}

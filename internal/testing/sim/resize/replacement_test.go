@@ -8,7 +8,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -44,19 +43,5 @@ func TestTargetLeaderThatBlocksDuringCutoverIsReplaced(t *testing.T) {
 		awaitPhase(s, sim.InventoryGroup, reshard.Committed)
 		s.GetLeader(target).BlockActors(sim.Forever, message.GetGroupPort(target))
 		s.ExecuteCheckouts("after", 2)
-	})
-}
-
-// The first election of a group follows a recovery round, which needs the reports of all five members.
-func TestTargetWaitsForMemberThatDiedBeforeItsFirstElectionAsExpected(t *testing.T) {
-	sim.RunResizeScript(t, func(s *sim.Scenario) {
-		s.ExecuteCheckouts("before", 2)
-		stopMembers(s, s.StartMove(sim.PaymentGroup), 1)
-		s.RunFor(20 * time.Second)
-		isWaiting := s.IsResizing()
-		s.ExecuteCheckouts("during", 2)
-		s.FinishResize()
-		s.RequireSold(4)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, isWaiting, "the step waits although four members of its target run")
 	})
 }
