@@ -205,16 +205,18 @@ function getNameOptions({ url: { hostname }, lookUpAddresses }: Endpoint): { ser
 
 function exchange(stream: http2.ClientHttp2Stream, body: string | undefined, reportProgress: () => void): Promise<Response> {
   return new Promise((resolve, reject) => {
-    let response: Response | undefined;
+    let headers: Response["headers"] | undefined;
+    let responseBody = "";
     stream.setEncoding("utf8");
-    stream.on("response", (headers) => (response = { status: headers[":status"] ?? 0, headers, body: "" }));
+    stream.on("response", (received) => (headers = received));
+    // Over TLS, Node.js can emit "data" before "response".
     stream.on("data", (chunk: string) => {
-      if (response) response.body += chunk;
+      responseBody += chunk;
       reportProgress();
     });
     stream.on("error", reject);
     stream.on("close", () => {
-      if (response && !stream.rstCode) resolve(response);
+      if (headers && !stream.rstCode) resolve({ status: Number(headers[":status"]), headers, body: responseBody });
       else reject(new Error(`the stream closed with the code ${stream.rstCode}`));
     });
     if (body !== undefined) stream.end(body);

@@ -77,6 +77,24 @@ test("a proxy's JSON is no decline, and keeps its status", async (t) => {
   await assert.rejects(client.getEvents(), /502 invalid_response.*Bad Gateway/);
 });
 
+test("a body is kept whose first chunk is emitted before the headers", async (t) => {
+  const { client, keys } = await startMock(t, [{ status: 201, body: '{"order_id": "order"}' }], { retryTimeoutMs: 5000 });
+  const connect = http2.connect;
+  t.mock.method(http2, "connect", (...parameters: Parameters<typeof connect>) => {
+    const session = connect(...parameters);
+    const request = session.request.bind(session);
+    session.request = (...requestParameters) => {
+      const stream = request(...requestParameters);
+      const emit = stream.emit.bind(stream) as (...event: unknown[]) => boolean;
+      stream.emit = (...event: unknown[]) => (event[0] === "response" ? Boolean(stream.once("data", () => emit(...event))) : emit(...event));
+      return stream;
+    };
+    return session;
+  });
+  assert.deepEqual(await client.checkOut("alice", "k", cart), { status: "committed", value: { order_id: "order" }, isReplayed: false });
+  assert.equal(keys.length, 1);
+});
+
 test("a connection without stream IDs is replaced", async (t) => {
   const connectMock = t.mock.method(http2, "connect");
   const { client } = await startMock(t, [201], { retryTimeoutMs: 5000 });
