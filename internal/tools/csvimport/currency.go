@@ -110,6 +110,9 @@ func areOtherCurrencies(first, second string) bool {
 func (t *table) checkCurrencyCells(numbers *numberParser) error {
 	for _, index := range t.currencyIndexes {
 		symbol := strings.ToUpper(strings.TrimSpace(t.getRawCell(index)))
+		if err := t.checkUnknownCurrency(index, symbol); err != nil {
+			return err
+		}
 		if getCurrencySign(symbol) == "" || slices.Contains(numbers.headingCurrencies, symbol) {
 			continue
 		}
@@ -119,6 +122,27 @@ func (t *table) checkCurrencyCells(numbers *numberParser) error {
 			}
 		}
 		numbers.headingCurrencies = append(numbers.headingCurrencies, symbol)
+	}
+	return nil
+}
+
+// checkUnknownCurrency refuses a column that has two values of which one is a currency's name or number, such as Japanese Yen or 392.
+func (t *table) checkUnknownCurrency(index int, cell string) error {
+	first := t.firstCurrencyCells[index]
+	if cell == first || cell == "N/A" {
+		return nil
+	}
+	// Under another heading, numbers are amounts or rates.
+	heading := normalizeHeading(t.header[index])
+	isIdentifier := strings.HasSuffix(heading, "code") || strings.HasSuffix(heading, "id")
+	isName := (isIdentifier || strings.HasSuffix(heading, "currency") || strings.HasSuffix(heading, "name")) &&
+		strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsDigit)
+	switch isKnown := getCurrencySign(cell) != ""; {
+	case !isKnown && !isName && (!isIdentifier || !isDigits(cell)):
+	case first == "":
+		t.firstCurrencyCells[index] = cell
+	case !isKnown || getCurrencySign(first) == "":
+		return fmt.Errorf("row %d has %.50q in the column %q, but an earlier row has %.50q; a cluster has one currency", t.rowNumber, cell, t.header[index], first)
 	}
 	return nil
 }

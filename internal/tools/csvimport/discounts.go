@@ -5,10 +5,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // salePricePattern matches the normalized heading of a discounted price, which may end with its currency.
-var salePricePattern = regexp.MustCompile(`^(sales?|special|promo|discount(ed)?)price.{0,3}$`)
+var salePricePattern = regexp.MustCompile(`^(variant|product)?(sales?|special|promo|discount(ed)?)price.{0,3}$`)
 
 // shopDiscounts finds the columns about discounts in a shop's export that an import would drop or misread.
 type shopDiscounts struct {
@@ -64,6 +65,14 @@ func (t *table) hasDiscount(r *row, format NumberFormat) bool {
 func (t *table) checkDiscount(r *row, format NumberFormat) error {
 	if t.hasDiscount(r, format) {
 		return t.checkSaleDates()
+	}
+	// WooCommerce's API exports a running sale's price as the price too.
+	if strings.ContainsAny(t.getRawCell(t.discounts.priceIndex), "123456789") {
+		for _, c := range t.discounts.dateColumns {
+			if c.isOfSale && slices.ContainsFunc(findDates(t.getRawCell(c.index)), func(date cellDate) bool { return date.isSurelyAfter(time.Now()) }) {
+				return t.newScheduledSaleError(c.index)
+			}
+		}
 	}
 	t.discounts.undiscountedRowNumbers[r.values[onSaleField]] = r.number
 	t.recordUndiscountedDates()

@@ -24,7 +24,7 @@ var (
 )
 
 // currencyColumn matches the headings of a row's currency. The words of its name do not count as other quantities.
-var currencyColumn = column{name: "sale_currency_code", keywords: []string{"currency"}}
+var currencyColumn = column{name: "sale_credit_currency_code_id", keywords: []string{"currency"}}
 
 // normalizeHeading makes "Customer ID", "customer-id" and "customerId" equal.
 func normalizeHeading(heading string) string {

@@ -37,6 +37,8 @@ func TestSaleThatHasNotEndedIsRefused(t *testing.T) {
 		"Sale price (EUR),Sale date\na,9,1,5,2999-02-01",
 		"Sale price,SALESTARTDATE,SALEENDDATE\na,9,1,5,2020-02-01,",
 		"Sale price,Sale date\na,9,1,5,46419",
+		"Variant Sale Price,Sale date\na,9,1,5,2999-02-01",
+		"sale_price,date_on_sale_to\na,9,1,9,2999-02-01T23:59:59",
 		"Sale price,Sale ends\na,9,1,5,Friday",
 		"Sale price,Sale period\na,9,1,5,2020-02-01 - " + time.Now().Format(time.DateOnly),
 		"Sale price,Sale date\na,9,1,5,2999-02-01\nb,9,1,,2020-02-01",
@@ -69,6 +71,17 @@ func TestAmountMustMatchCodeOfCurrencyColumn(t *testing.T) {
 		const format = "sku,stock,price,Currency\na,1,%s,%s\n"
 		checkReadError(t, fmt.Sprintf(format, amount, codes.same), "")
 		checkReadError(t, fmt.Sprintf(format, amount, codes.other), "one currency")
+	}
+}
+
+func TestColumnOfCurrencyNamesOrNumbersHasOneValue(t *testing.T) {
+	for _, c := range []struct{ heading, first, second, expectedError string }{
+		{"Currency ID", "EUR", "JPY", "one currency"}, {"Credit currency", "EUR", "JPY", "one currency"},
+		{"Currency", "Euro", "Japanese Yen", "one currency"}, {"Currency name", "Japanese Yen", "EUR", "one currency"}, {"currency_code", "978", "392", "one currency"},
+		{"Currency", "US Dollar", "us dollar", ""}, {"Currency", "EUR", "€", ""}, {"Currency", "EUR", "n/a", ""}, {"currency_code", "978", "", ""},
+		{"Weight in local currency", "12", "13", ""}, {"Currency rate", "1.1", "1.2", ""}, {"Currency position", "before", "after", ""},
+	} {
+		checkReadError(t, fmt.Sprintf("sku,stock,price,%s\na,1,9,%s\nb,1,9,%s\n", c.heading, c.first, c.second), c.expectedError)
 	}
 }
 

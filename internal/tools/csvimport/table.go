@@ -40,8 +40,10 @@ type table struct {
 	rivalIndexes [nameField + 1][]int
 	// currencyIndexes are the columns that name the currency of a row.
 	currencyIndexes []int
-	discounts       shopDiscounts
-	record          []string
+	// firstCurrencyCells has the first cell with a currency of each such column.
+	firstCurrencyCells map[int]string
+	discounts          shopDiscounts
+	record             []string
 	// rowNumber is that of record in a spreadsheet, which does not count the line breaks within cells.
 	rowNumber, cellLineBreakCount int
 	errors                        errorList
@@ -93,7 +95,7 @@ func openTable(input io.Reader, encodingName string, columns []column) (*table, 
 			} else if err != nil {
 				continue // A title need not be valid CSV.
 			}
-			t := &table{reader: reader, text: text, columns: columns, header: header}
+			t := &table{reader: reader, text: text, columns: columns, header: header, firstCurrencyCells: map[int]string{}}
 			t.hasSpacedSeparators = bytes.Contains(text[headerOffset:reader.InputOffset()], []byte(string(separator)+" "))
 			if err := t.matchHeader(); err != nil {
 				return nil, err

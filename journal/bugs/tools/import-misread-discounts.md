@@ -28,6 +28,9 @@ The test that accepted a `Last sale date` in 2999 now has 2020, as in the tester
 A fourth tester (a model) found that the search had made a WooCommerce export of 120,000 SKUs take 35 s of CPU time instead of 1.4: every ignored cell met a pattern of 250 names.
 A cell now needs two numbers and a month's name for that pattern, and three numbers for a numeric one. Reading a similar file went from 17.2 to 1.6 s, in one run each on a busy machine (`TestOrdinaryCellsAvoidSearchForMonthNames`, `TestSelectedPatternFindsSameDates`).
 
+That tester also mixed currencies under `Currency ID`, and as names or ISO numbers. Such a column must now have one value, unless both are known spellings (`TestColumnOfCurrencyNamesOrNumbersHasOneValue`).
+A dated sale was still dropped under `Variant Sale Price`, and where the price equalled the sale price, as WooCommerce's API exports a running sale. Both are refused.
+
 **Rejected:** aliases for WooCommerce's dates. They have no zone, so no export would load, and one with only untimed sale prices would be refused or would clear stored sales.
 Dropping the old limit silently would sell past a limit that the operator may expect to stay.
 
