@@ -148,6 +148,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An expected failure fails when its bug is gone](decisions/testing/expected-failures.md)
 - [Planted bugs are failpoints, and log commands have one registry](decisions/testing/failpoints.md)
 - [Test the faults that other systems have shipped](decisions/testing/faults-of-other-systems.md)
+- [An independent checker in CI, without a tolerance of time (U72)](decisions/testing/independent-checker-in-ci.md)
 - [What random disk histories found](decisions/testing/random-disk-histories.md)
 - [Simulation](decisions/testing/simulation.md)
 - [Injecting slow machines](decisions/testing/slow-machine-faults.md)
@@ -365,6 +366,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A consumer of 47213b0 captures an order again at a partial refund (N114, U4)](bugs/client/previous-consumer-captures-partial-refund.md)
 - [After a restore, a retry was captured twice on one authorization (N107)](bugs/client/restore-repeated-capture.md)
 - [The TypeScript client relied on defaults of node:http2](bugs/client/typescript-client-connections.md)
+- [The TypeScript client dropped response bodies over TLS](bugs/client/typescript-dropped-bodies-over-tls.md)
 - [The TypeScript client hung on slow paths (N152), and two examples misled (N172)](bugs/client/typescript-slow-paths.md)
 - [The card procedure voided a used authorization after a 422](bugs/client/void-after-key-reuse.md)
 
