@@ -49,13 +49,14 @@ func (p *Participant) expireReads(now time.Time) (wakeAt time.Time) {
 func (p *Participant) listWaitLists() (lists []*escrow.WaitList) {
 	var rows []*escrow.Row
 	for row := range p.book.ListRows() {
-		if row.CountCallbacks() > 0 {
+		if lists = row.AppendWaitLists(lists[:0]); len(lists) > 0 {
 			rows = append(rows, row)
 		}
 	}
 	slices.SortFunc(rows, func(a, b *escrow.Row) int { return bytes.Compare(a.Name, b.Name) })
+	lists = lists[:0]
 	for _, row := range rows {
-		lists = append(lists, &row.WaitList)
+		lists = row.AppendWaitLists(lists)
 	}
 	return append(lists, &p.prepares.all)
 }
