@@ -54,6 +54,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Partial refunds](decisions/commit/partial-refunds.md)
 - [The participant is an escrow with the rules of each kind of row](decisions/commit/participant-packages.md)
 - [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
+- [A waiting debit is judged at a read point](decisions/commit/read-points.md)
 - [Confirming reads](decisions/commit/reads.md)
 - [Reservations instead of locks](decisions/commit/reservations.md)
 - [Sales and expiries use bounds on the group's time, and timestamps an estimate](decisions/commit/time-bounds.md)
@@ -391,6 +392,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
 - [An authorization that the guide said to void could pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
+- [On slow links, a sold-out SKU either expired its holds late or starved its declines](bugs/commit/expiries-or-declines-starved.md)
 - [Continuous expiries kept a sold-out SKU from declining](bugs/commit/expiries-starved-declines.md)
 - [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
 - [A group's time stayed ahead of its corrected clocks (N104, U5)](bugs/commit/group-time-stayed-ahead.md)
@@ -559,6 +561,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A rollback to before a restore was not detected](bugs/recovery/rollback-of-restored-backup.md)
 - [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md) (superseded)
 - [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md) (superseded)
+- [`salvage` took `recover-quorum` for proof that a write was aborted or older](bugs/recovery/salvage-ignored-given-up-terms.md)
 - [`salvage` revived an aborted sale, dropped an acknowledged hold, and reversed refund events (N128, U9, U10)](bugs/recovery/salvage-misjudged-tails.md)
 - [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md) (superseded)
 - [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md) (superseded)
@@ -704,7 +707,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
 - [Replaced groups outlived a move and their deletion (N170)](bugs/topology/leftovers-of-replaced-groups.md)
-- [Two outages of the metadata group that remain open (N161)](bugs/topology/open-outages-of-metadata-group.md)
+- [Two outages of the metadata group (N161)](bugs/topology/open-outages-of-metadata-group.md)
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
 - [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
 - [`resize` to the current size kept the groups of `init` (N174)](bugs/topology/resize-kept-group-counts.md)

@@ -26,7 +26,7 @@ func (c *groupCopy) findStream(coordinator layout.GroupID) participant.StreamSum
 // lacksCommitsFrom reports whether c is an inventory group that has resolved the term of entry with too few commits for
 // holder's tail to reach that entry. A log loses only its end.
 func lacksCommitsFrom(c, holder *groupCopy, entry replication.HistoryPoint) bool {
-	if c.span.Kind != layout.Inventory || c.replica == nil || c.replica.History.PeerPositions[holder.id].Term <= holder.replica.History.Last.Term {
+	if c.span.Kind != layout.Inventory || c.replica == nil || !keepsAcknowledgedWrites(c.replica.History.PeerPositions[holder.id].Term, holder.replica.History.Last.Term) {
 		return false
 	}
 	stream := c.findStream(holder.id)

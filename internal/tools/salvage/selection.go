@@ -134,12 +134,15 @@ func hasAllWrites(a, b *groupCopy) bool {
 }
 
 // overwritesTail reports whether a leader with the log of a would replace the other entries of b, none of which is known to be committed.
-// A leader that has neither served nor written may be from old disks, and then replaces nothing. Nor does one after recover-quorum,
-// which may have given up acknowledged entries.
+// A leader that has neither served nor written may be from old disks, and then replaces nothing.
 func overwritesTail(a, b *groupCopy) bool {
 	term, tailTerm := a.replica.History.Last.Term, b.replica.History.Last.Term
-	return a.replica.History.Proves(b.replica.History.Committed) && term > tailTerm && !recovery.HasTermGap(tailTerm, term) &&
-		(hasServedAfter(a, b) || !hasAllWrites(b, a))
+	return a.replica.History.Proves(b.replica.History.Committed) && keepsAcknowledgedWrites(term, tailTerm) && (hasServedAfter(a, b) || !hasAllWrites(b, a))
+}
+
+// keepsAcknowledgedWrites reports whether a leader of term follows earlierTerm without a recover-quorum, which may give up such writes.
+func keepsAcknowledgedWrites(term, earlierTerm uint64) bool {
+	return term > earlierTerm && !recovery.HasTermGap(earlierTerm, term)
 }
 
 // isAsRecent reports whether the positions show that a has the writes of b.
@@ -154,11 +157,12 @@ func isAsRecent(a, b *groupCopy) bool {
 	case a.replica != nil:
 		return a.replica.History.Proves(b.endPoint)
 	case b.replica != nil:
-		return !isAsRecent(b, a) && mayPrecede(b.replica.LastWrite, a.startPoint)
+		return !isAsRecent(b, a) && mayPrecede(b.replica.LastWrite, a.startPoint) && !recovery.HasTermGap(b.replica.LastWrite.Term, a.startPoint.Term)
 	case a.source.path == b.source.path:
 		return slices.Contains(a.source.manifest.IncludedIDs, b.source.manifest.ID)
 	}
-	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.endPoint, b.endPoint) >= 0
+	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.endPoint, b.endPoint) >= 0 &&
+		!recovery.HasTermGap(b.endPoint.Term, a.endPoint.Term)
 }
 
 // seemsAsRecent only selects the copy whose quantities the records correct. It drops no copy, and decides no patch.

@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -55,8 +56,9 @@ func (s *slotMerge) voidAbortedRecords() {
 			continue
 		}
 		i := slices.IndexFunc(s.allCopies, func(c *groupCopy) bool {
+			isLaterBackup := c.boundary.Compare(a.id.Attempt) > 0 && !recovery.HasTermGap(a.id.Attempt.Term, c.boundary.Term)
 			return !c.isDamaged() && !c.source.isAncestor && (lacksCommitsFrom(c, holder, entry) ||
-				c.span.ContainsSlot(s.slot) && (c.boundary.Compare(a.id.Attempt) > 0 || s.hasAborted(c, a, holder.replica.ID, entry)))
+				c.span.ContainsSlot(s.slot) && (isLaterBackup || s.hasAborted(c, a, holder.replica.ID, entry)))
 		})
 		reason := s.oversoldAttempts[a.id]
 		if i >= 0 {
@@ -73,7 +75,7 @@ func (s *slotMerge) voidAbortedRecords() {
 
 // hasResolved reports whether the participant c has followed a leader of coordinator from after entry, and has no prepare of id.
 func hasResolved(c *groupCopy, coordinator layout.GroupID, id schema.AttemptID, entry replication.HistoryPoint) bool {
-	return c.replica != nil && c.replica.History.PeerPositions[coordinator].Term > entry.Term &&
+	return c.replica != nil && keepsAcknowledgedWrites(c.replica.History.PeerPositions[coordinator].Term, entry.Term) &&
 		!slices.ContainsFunc(c.replica.Streams, func(stream participant.StreamSummary) bool {
 			return stream.Coordinator == coordinator && slices.ContainsFunc(stream.Undecided, func(record schema.Record) bool { return record.Attempt == id })
 		})

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
@@ -73,12 +74,42 @@ func TestTailOfGivenUpDiskIsNeverLeftOutSilently(t *testing.T) {
 	successor := newShop().fork(8192)
 	successor.isServed = true
 	successor.createSKU("unused", 0).code = schema.NotFound
-	options := Options{Sources: []string{givenUp.dumpKinds(t, markTail, layout.Order), successor.dumpKinds(t, nil, allKinds...)}}
-	requireSalvage(t, options.Sources...).requireKeys(t, RecordVoided, "deposit", "sale")
+	tail := givenUp.dumpKinds(t, markTail, layout.Order)
+	for name, source := range map[string]string{"dumps": successor.dumpKinds(t, nil, allKinds...), "backup": successor.writeBackup(t, len(successor.writes))} {
+		t.Run(name, func(t *testing.T) {
+			r := requireSalvage(t, tail, source)
+			r.requireKeys(t, RecordVoided)
+			r.requireQuantities(t, 98, 58)
+		})
+	}
+	successor.sell("alice", "later", "tent", 1)
+	options := Options{Sources: []string{tail, successor.dumpKinds(t, nil, allKinds...)}}
+	if _, err := runSalvage(t, options); !strings.Contains(fmt.Sprint(err), "--prefer") {
+		t.Errorf("two histories gave the error %v, expected a request for --prefer", err)
+	}
 	options.PreferredSources = options.Sources[:1]
 	r, err := runSalvage(t, options)
 	requireNoError(t, err)
 	r.requireQuantities(t, 98, 58)
+}
+
+func TestBackupFromAfterRecoveryRevertsNoPatchOfGivenUpDisk(t *testing.T) {
+	givenUp := newShop()
+	successor := givenUp.fork(8192)
+	givenUp.patchPrice("tent", 9)
+	for range 3 {
+		successor.createSKU("unused", 0).code = schema.NotFound
+	}
+	options := Options{Sources: []string{givenUp.dumpKinds(t, nil, allKinds...), successor.writeBackup(t, len(successor.writes))}}
+	if _, err := runSalvage(t, options); !strings.Contains(fmt.Sprint(err), "--prefer") {
+		t.Errorf("two prices gave the error %v, expected a request for --prefer", err)
+	}
+	options.PreferredSources = options.Sources[:1]
+	r, err := runSalvage(t, options)
+	requireNoError(t, err)
+	if price := r.rows["tent"].Price; price != 9 {
+		t.Errorf("the price is %d, expected 9", price)
+	}
 }
 
 func TestUncommittedDeclineGivesWayToTransferWithItsKey(t *testing.T) {

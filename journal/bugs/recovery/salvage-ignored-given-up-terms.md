@@ -1,0 +1,10 @@
+# `salvage` took `recover-quorum` for proof that a write was aborted or older
+
+- **Found by** an independent tester of the operator's tools (a model), on real processes. 67b5aa4f has both.
+- **Symptoms,** when a given-up disk was merged with a source from after `recover-quorum`:
+  - An acknowledged order in the disk's uncommitted tail was voided as aborted. Without that second source it was kept.
+  - An acknowledged patch was reverted to the price of a later backup, while an order at the new price was kept.
+- **Cause:** a later term proves that a leader had all acknowledged writes, unless the terms have the gap of `recover-quorum`. One of five comparisons checked for that gap.
+- **Fix:** all do, and so does that of two backups. Such a tail now counts as committed: it is kept, or `salvage` asks for `--prefer` if the cluster has other writes. So it does for two prices.
+- **Tests:** `TestTailOfGivenUpDiskIsNeverLeftOutSilently`, which had accepted the voiding because the report listed it, and `TestBackupFromAfterRecoveryRevertsNoPatchOfGivenUpDisk`.
+- **Cost:** a backup from after any `recover-quorum` needs `--prefer` beside earlier sources, if a SKU's attributes differ. A backup has no chain that could show which writes were kept.
