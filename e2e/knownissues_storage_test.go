@@ -52,39 +52,6 @@ func (c paymentStore) listSavedTables(nodeName string) []string {
 	})
 }
 
-// A committed checkout's account is damaged on all five replicas before they apply its charge. The control damages nothing.
-func TestLostRowWithAcceptedChangeStopsItsGroupAsExpected(t *testing.T) {
-	runWithControl(t, func(t *testing.T, isControl bool) {
-		const accountCount = 1000
-		c := startPaymentStore(t)
-		c.createAccounts(0, accountCount, 1)
-		c.restartNodes(c.nodes...)
-		c.RequireReady()
-		c.waitForLogTruncation()
-		c.RequireNoError(c.HoldDelivery(t.Context()))
-		clustertest.WaitUntil(t, "the first account's checkout commits", newCheckoutCheck(t, c.Cluster, "order-1", formatCustomer(0)))
-		c.RequireNoError(c.Kill(c.nodes...))
-		flipFirstBlock := func(name string) { c.flipBit(c.findLargestTable(name, "payment-0"), func(int) int { return 100 }) }
-		if !isControl {
-			for _, name := range c.nodes {
-				flipFirstBlock(name)
-			}
-		}
-		c.restartNodes(c.nodes...)
-		c.RequireNoError(c.ReleaseDecisions(t.Context()))
-		checkCheckout := newCheckoutCheck(t, c.Cluster, "order-1", formatCustomer(accountCount-1))
-		if !isControl {
-			c.waitForStatusText("restore a backup", c.nodes...)
-			knownissue.ExpectFailure(t, knownissue.Deterministic, hasOutage(t, checkCheckout), "an intact account's checkout got 503")
-			c.RequireNoError(c.Kill(c.nodes[0]))
-			flipFirstBlock(c.nodes[0])
-			c.restartNodes(c.nodes[0])
-		}
-		clustertest.WaitUntil(t, "the intact account's checkout commits", checkCheckout)
-		clustertest.WaitUntil(t, "the first account is charged", func() error { return c.checkBalance(0, 900) })
-	})
-}
-
 func (c paymentStore) checkBalance(customerIndex, expected int) error {
 	response, body := sendAPIRequest(c.t, http.MethodGet, c.getURL("order-1")+"/v1/customers/"+formatCustomer(customerIndex)+"/account", c.Tokens.Admin[0], "", "")
 	err := checkAnswer(c.t, response, body, http.StatusOK)

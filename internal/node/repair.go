@@ -13,10 +13,13 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
@@ -51,6 +54,8 @@ type failedTransfer struct {
 func (n *node) newHostedStore(group *layout.Group, groupStore *store.Store) *hostedStore {
 	s := &hostedStore{Store: groupStore, node: n, group: group, failedTransfers: make(chan failedTransfer)}
 	s.SetHistory(func() store.History { return s.getReplica() })
+	s.SetChangeFunc(state.Rows, participant.ApplyDeferredChange)
+	s.SetChangeFunc(state.CustomerHolds, holds.ApplyDeferredChange)
 	return s
 }
 

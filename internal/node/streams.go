@@ -103,5 +103,5 @@ func (s *hostedStore) servePull(from layout.NodeID, header streamHeader, stream 
 	case index <= header.AppliedIndex:
 		return fmt.Errorf("%w: index %d, expected more than %d", store.ErrCheckpointTooOld, index, header.AppliedIndex)
 	}
-	return s.WriteSnapshot(context.Background(), &throttledWriter{throttle: s.node.getSnapshotThrottle(), writer: stream})
+	return s.WriteIntactSnapshot(context.Background(), &throttledWriter{throttle: s.node.getSnapshotThrottle(), writer: stream})
 }

@@ -44,14 +44,19 @@ func (intactReader) ReadIfIntact(read func()) bool {
 	return true
 }
 
-// LaterRowStore is a Store that lets a follower pass rows that it cannot repair. Until the replica has applied
-// GetLaterRowIndex, it must neither save a checkpoint nor lead.
+// LaterRowStore is a Store that lets a replica pass changes of rows that it cannot repair. A row's value must then affect
+// nothing but that row. Until the replica has applied GetLaterRowIndex, it must neither save a checkpoint nor lead.
 type LaterRowStore interface {
-	// GetRowOrLater is GetRow, but once IsRepairFailing it may return another replica's row as of a later committed entry.
-	// The value must then affect nothing but that row.
-	GetRowOrLater(key []byte, hint *RowHint) (value []byte, isFound bool)
-	// IsLaterRow reports whether the row already has the writes of the entry being applied. The store ignores them.
+	// GetRowOrLater is Get for a committed change of a row, with a hint for Rows. Once IsRepairFailing, it may return isLost,
+	// or unless isLeader another replica's row as of a later committed entry.
+	GetRowOrLater(table Table, key []byte, hint *RowHint, isLeader bool) (value []byte, isFound, isLost bool)
+	// DeferChange must follow isLost. The row stays unreadable until the table's ChangeFunc has applied change, or a repair has replaced it.
+	DeferChange(table Table, key, change []byte)
+	// IsLaterRow reports whether the row already has the writes of the entry being applied. PutRow ignores them, but Put does not.
 	IsLaterRow(key []byte) bool
 	// GetLaterRowIndex returns the highest index of such a row, or 0.
 	GetLaterRowIndex() uint64
 }
+
+// ChangeFunc returns a row after a change from DeferChange. It modifies no argument, and any goroutine may call it.
+type ChangeFunc func(value []byte, exists bool, change []byte) (nextValue []byte, nextExists bool)

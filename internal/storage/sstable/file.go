@@ -59,6 +59,21 @@ func Open(cache *HandleCache, path string, descriptor Descriptor, onDamage func(
 	return f, nil
 }
 
+// NewEmptyDescriptor describes a file for NewUnreadable.
+func NewEmptyDescriptor(salt uint64, ranges []KeyRange) Descriptor {
+	return Descriptor{Salt: salt, Size: checksumSize, Ranges: ranges}
+}
+
+// NewUnreadable returns a file without contents, whose reads fail with cause.
+func NewUnreadable(cache *HandleCache, path string, descriptor Descriptor, cause error) *File {
+	f := &File{Descriptor: descriptor, handle: &handle{cache: cache, path: path}, onDamage: func() {}}
+	_ = f.ReportDamage(cause)
+	return f
+}
+
+// HasIndex is false if no row can be read.
+func (f *File) HasIndex() bool { return f.index != nil }
+
 func (f *File) readIndex() (err error) {
 	encoded := make([]byte, f.Size-f.IndexOffset)
 	if size, err := f.handle.readAt(encoded, f.IndexOffset); size < len(encoded) {
@@ -129,25 +144,44 @@ func (f *File) ReadVerified(task *background.Task, visit func(data []byte) error
 	}
 	input := input{mode: uncached, task: task}
 	defer input.close()
-	visitResult := func(data []byte, err error) error {
+	return f.readParts(&input, func(data []byte, _ int, err error) error {
 		if err != nil {
 			return err
 		}
 		return visit(data)
-	}
+	})
+}
+
+// ReadWithDamage is ReadVerified with zeros for each damaged part, which fail its checksum too. The file must have an index.
+func (f *File) ReadWithDamage(visit func(data []byte) error) error {
+	input := input{mode: Sequential}
+	defer input.close()
+	return f.readParts(&input, func(data []byte, size int, err error) error {
+		if err != nil {
+			data = make([]byte, size)
+		}
+		return visit(data)
+	})
+}
+
+// readParts reads the blocks, the filters and the index in the order of the file, until visit returns an error.
+func (f *File) readParts(input *input, visit func(data []byte, size int, err error) error) error {
 	block := 0
 	for _, p := range f.index.partitions {
 		for ; block < p.endBlock; block++ {
-			if err := visitResult(f.readBlock(&input, block)); err != nil {
+			data, err := f.readBlock(input, block)
+			if err := visit(data, int(f.index.blocks[block].size), err); err != nil {
 				return err
 			}
 		}
-		if err := visitResult(f.readLines(&input, p.filterOffset, p.lineCount)); err != nil {
+		data, err := f.readLines(input, p.filterOffset, p.lineCount)
+		if err := visit(data, p.lineCount*lineSize, err); err != nil {
 			return err
 		}
 	}
 	indexSize := int(f.Size - f.IndexOffset)
-	return visitResult(f.readChecked(&input, f.IndexOffset, indexSize, indexSize))
+	data, err := f.readChecked(input, f.IndexOffset, indexSize, indexSize)
+	return visit(data, indexSize, err)
 }
 
 // Salvage is what can still be read of a damaged file.

@@ -77,11 +77,16 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 	s.rows.FlushDirtyRows()
 	buffer, baseIndex, spans := s.active, s.checkpoint.Index, s.takeWrittenSpans(checkpoint.Index)
 	s.startBuffer(buffer)
+	s.freezeChanges(&spans)
+	changeFile := s.unsaved.frozenFile
 	getRate := s.paceCheckpoint(s.recordUsage(buffer))
-	s.startSaving(func() error { return s.saveBuffer(buffer, checkpoint, baseIndex, &spans, getRate) }, func() {
+	s.startSaving(func() error { return s.saveBuffer(buffer, changeFile, checkpoint, baseIndex, &spans, getRate) }, func() {
 		s.checkpoint = checkpoint
 		s.setBuffers(s.active, nil)
 		s.releaseBuffer(buffer)
+		if changeFile != nil {
+			s.replaceUnsavedFile(&s.unsaved.frozenFile, nil)
+		}
 	})
 }
 
@@ -114,8 +119,8 @@ func (s *Store) recordUsage(buffer *writeBuffer) (duration time.Duration) {
 	return duration
 }
 
-// saveBuffer durably and atomically adds buffer and checkpoint. getRate returns buffers per second.
-func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, baseIndex uint64, spans *[state.TableCount]logSpan, getRate func() float64) error {
+// saveBuffer durably and atomically adds buffer, checkpoint, and changeFile unless it is nil. getRate returns buffers per second.
+func (s *Store) saveBuffer(buffer *writeBuffer, changeFile *file, checkpoint state.Checkpoint, baseIndex uint64, spans *[state.TableCount]logSpan, getRate func() float64) error {
 	s.sorterMutex.Lock()
 	defer s.sorterMutex.Unlock()
 	var files []*file
@@ -154,6 +159,9 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, bas
 			return false // ReplaceIfBlocked has installed a snapshot, and the process is about to restart.
 		}
 		c.checkpoint = checkpoint
+		if changeFile != nil { // A write of the buffer to one of its rows came later, because it made the row readable.
+			c.addFiles([]*file{changeFile})
+		}
 		c.addFiles(files)
 		return true
 	})

@@ -33,6 +33,10 @@ type fileInfo struct {
 	table  state.Table
 	logSpan
 	descriptor sstable.Descriptor
+	// deferredRows is nil, except in a file of changes, where it has one for each key range; see deferredchanges.go.
+	deferredRows []deferredRow
+	// transfer is set only in a snapshot's manifest.
+	transfer transferKind
 }
 
 func (f *fileInfo) getName() string { return fmt.Sprintf("%06d%s", f.number, fileSuffix) }
@@ -51,9 +55,16 @@ type file struct {
 
 func (t *tree) getFilePath(info *fileInfo) string { return filepath.Join(t.path, info.getName()) }
 
+func (t *tree) openTable(info *fileInfo, onDamage func()) (*sstable.File, error) {
+	if info.deferredRows != nil {
+		return sstable.NewUnreadable(t.directory.handles, t.path, info.descriptor, describeChanges(info)), nil
+	}
+	return sstable.Open(t.directory.handles, t.getFilePath(info), info.descriptor, onDamage)
+}
+
 // openFile returns a file with one reference.
 func (t *tree) openFile(info fileInfo) (*file, error) {
-	table, err := sstable.Open(t.directory.handles, t.getFilePath(&info), info.descriptor, t.signalDamage)
+	table, err := t.openTable(&info, t.signalDamage)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +88,7 @@ func (t *tree) createFile(info fileInfo, write func(path string, info *fileInfo)
 		t.removeEntry(info.getName())
 		return nil, err
 	}
-	if err := f.GetDamage(); err != nil {
+	if err := f.GetDamage(); err != nil && info.transfer == intactTransfer {
 		f.release()
 		return nil, err
 	}

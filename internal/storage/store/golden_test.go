@@ -14,10 +14,16 @@ func TestFormatsAreFrozen(t *testing.T) {
 	golden.AddSamples(values, "store.manifest", func(m *manifest) []byte {
 		c := contents{checkpoint: m.checkpoint}
 		for _, info := range m.files {
-			info.table = state.Rows
+			info.table, info.deferredRows = state.Rows, nil
 			c.addFiles([]*file{{fileInfo: info, File: &sstable.File{Descriptor: info.descriptor}}})
 		}
 		return encodeManifest(m.sequence, &c)
+	})
+	golden.AddSamples(values, "store.manifest with changes and damage", func(m *manifest) []byte {
+		for i := range m.files {
+			m.files[i].table, m.files[i].transfer = state.Rows, damagedTransfer+transferKind(i)
+		}
+		return m.encode()
 	})
 	golden.AddSamples(values, "store.repairRequest", func(request *repairRequest) []byte {
 		var stream bytes.Buffer

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // namedHistory has the entries up to appliedIndex, each of which has name as its point. Without a name it has no points.
@@ -60,7 +62,7 @@ func TestLaterRowOfAnotherHistoryIsRefused(t *testing.T) {
 	for name, isAccepted := range map[string]bool{"other": false, "own": true} {
 		sources := openPeerWithHistory(t, 5, namedHistory{name, 5})
 		store.SetRowSources(func() ([]RepairSource, uint64) { return sources, 5 })
-		if _, _, err := store.fetchLaterRow([]byte("account")); (err == nil) != isAccepted {
+		if _, err := store.fetchLaterRow(state.Rows, []byte("account")); (err == nil) != isAccepted {
 			t.Errorf("fetchLaterRow returned %v for the history %q", err, name)
 		}
 	}

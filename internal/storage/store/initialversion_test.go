@@ -18,6 +18,7 @@ func TestDamageAndRepairWithInitialClusterVersion(t *testing.T) {
 		"RepairRefusesRowsOfAnotherHistory":                        TestRepairRefusesRowsOfAnotherHistory,
 		"LaterRowOfAnotherHistoryIsRefused":                        TestLaterRowOfAnotherHistoryIsRefused,
 		"FollowerPassesDamagedRowThatPeersHaveOnlyAsOfLaterIndex":  TestFollowerPassesDamagedRowThatPeersHaveOnlyAsOfLaterIndex,
+		"BlockedReplicasRepairHolds":                               TestBlockedReplicasRepairHolds,
 		"FileWithLaterRowHasItsIndex":                              TestFileWithLaterRowHasItsIndex,
 		"BadSectorBehindIntactPageCacheIsRepaired":                 TestBadSectorBehindIntactPageCacheIsRepaired,
 		"BadManifestBehindIntactPageCacheIsFound":                  TestBadManifestBehindIntactPageCacheIsFound,

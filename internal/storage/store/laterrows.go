@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -17,12 +19,14 @@ import (
 
 const laterRowRetryInterval = 2 * time.Second
 
+var errNoPeerHasRow = errors.New("no reachable replica can read the row")
+
 var _ state.LaterRowStore = (*Store)(nil)
 
 // RowSources returns the other replicas, and an index up to which this replica knows the log to be committed.
 type RowSources func() (sources []RepairSource, commitIndex uint64)
 
-// laterRows has the index as of which each such row is stored.
+// laterRows has the index as of which each such row is stored. A store has them in only one table.
 type laterRows struct {
 	indexes  map[string]uint64
 	maxIndex uint64
@@ -47,17 +51,35 @@ func (s *Store) IsLaterRow(key []byte) bool {
 }
 
 // GetRowOrLater implements state.LaterRowStore.
-func (s *Store) GetRowOrLater(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
+func (s *Store) GetRowOrLater(table state.Table, key []byte, hint *state.RowHint, isLeader bool) (value []byte, isFound, isLost bool) {
 	for {
-		value, isFound, isLost := s.TryGetRow(key, hint)
-		if !isLost {
-			return value, isFound
+		if table == state.Rows {
+			value, isFound, isLost = s.TryGetRow(key, hint)
+		} else {
+			isLost = s.TryRead(func(state.Reader) { value, isFound = s.Get(table, key) })
 		}
-		if value, index, err := s.fetchLaterRow(key); err == nil {
-			if value != nil { // No row is ever deleted, so one that is absent later is absent now.
-				s.putLaterRow(key, hint, value, index)
+		if !isLost {
+			return value, isFound, false
+		}
+		canDefer, deferred := s.canDeferChange(table, key), s.unsaved.rows[string(key)]
+		if canDefer && (isLeader || deferred != nil && time.Since(deferred.fetchedAt) < laterRowRetryInterval) {
+			return nil, false, true
+		}
+		if !isLeader {
+			row, err := s.fetchLaterRow(table, key)
+			if err == nil {
+				if row.isFound { // No row is ever deleted, so one that is absent later is absent now.
+					s.putLaterRow(table, key, row)
+				}
+				return row.value, row.isFound, false
 			}
-			return value, value != nil
+			// While a peer can read the row, its leader accepts more changes, and deferred ones might never be repaired.
+			if canDefer && errors.Is(err, errNoPeerHasRow) {
+				if deferred != nil {
+					deferred.fetchedAt = time.Now()
+				}
+				return nil, false, true
+			}
 		}
 		s.isReadBlocked.Store(true)
 		select {
@@ -68,44 +90,71 @@ func (s *Store) GetRowOrLater(key []byte, hint *state.RowHint) (value []byte, is
 	}
 }
 
-func (s *Store) putLaterRow(key []byte, hint *state.RowHint, value []byte, index uint64) {
-	s.PutRow(key, hint, value)
-	span, rows := &s.writtenSpans[state.Rows], &s.laterRows
-	span.lastIndex = max(span.lastIndex, index)
+// fetchedRow is a row as of index. If that is not above the applied one, the value is the current one.
+type fetchedRow struct {
+	value   []byte
+	isFound bool
+	index   uint64
+}
+
+func (s *Store) putLaterRow(table state.Table, key []byte, row fetchedRow) {
+	s.Put(table, key, row.value)
+	span, rows := &s.writtenSpans[table], &s.laterRows
+	span.lastIndex = max(span.lastIndex, row.index)
 	if rows.indexes == nil {
 		rows.indexes = map[string]uint64{}
 	}
-	rows.indexes[string(key)], rows.maxIndex = index, max(rows.maxIndex, index)
+	rows.indexes[string(key)], rows.maxIndex = row.index, max(rows.maxIndex, row.index)
 }
 
-// fetchLaterRow returns a nil value for an absent row. If index is not above the applied one, the value is the current one.
-func (s *Store) fetchLaterRow(key []byte) (value []byte, index uint64, err error) {
+// fetchLaterRow returns errNoPeerHasRow if a source has lost the row too, and none has it as of another index.
+func (s *Store) fetchLaterRow(table state.Table, key []byte) (row fetchedRow, err error) {
 	listSources := s.rowSources.Load()
 	if listSources == nil {
-		return nil, 0, errRepairFailing
+		return row, errRepairFailing
 	}
 	sources, commitIndex := (*listSources)()
-	request := repairRequest{table: state.Rows, maxIndex: commitIndex, keys: sstable.KeyRange{First: key, Last: key}, isLatestRow: true}
-	for _, f := range s.reader.version.files[state.Rows] { // No buffer has the row, so no entry has written it since.
+	request := repairRequest{table: table, maxIndex: commitIndex, keys: sstable.KeyRange{First: key, Last: key}, isLatestRow: true}
+	for _, f := range s.reader.version.files[table] { // No buffer has the row, so no entry has written it since.
 		request.minIndex = max(request.minIndex, f.lastIndex)
+	}
+	if deferred := s.unsaved.rows[string(key)]; deferred != nil {
+		request.minIndex = max(request.minIndex, deferred.lastIndex)
 	}
 	if s.active.size >= s.directory.budget.bufferSize { // The next checkpoint must not be postponed any further.
 		request.maxIndex = max(s.laterRows.maxIndex, (*s.getAppliedIndex.Load())())
 	}
-	err = errRepairFailing
-	for i := 0; i < len(sources) && err != nil; i++ {
-		err = s.sendRequest(request, sources[i], func(reader *codec.Reader) error {
-			if index, value = reader.ReadUint(), nil; reader.HasMore() {
-				value = bytes.Clone(reader.ReadBytes())
+	var hasDamage, hasRefusal bool
+	for _, source := range sources {
+		err := s.sendRequest(request, source, func(reader *codec.Reader) error {
+			if row = (fetchedRow{index: reader.ReadUint()}); reader.HasMore() {
+				row.value, row.isFound = bytes.Clone(reader.ReadBytes()), true
 			}
 			return reader.Err()
 		})
+		if err == nil {
+			return row, nil
+		}
+		_, isDamage := errors.AsType[*sourceDamageError](err)
+		_, isRefusal := errors.AsType[sourceRefusalError](err)
+		hasDamage, hasRefusal = hasDamage || isDamage, hasRefusal || isRefusal
 	}
-	return value, index, err
+	if hasDamage && !hasRefusal {
+		return row, errNoPeerHasRow
+	}
+	return row, errRepairFailing
 }
 
 // sendLatestRow sends the index of the table's last write, and the row's value as of then, if it has one.
+// It reports damage first, because the requester would wait in vain for another checkpoint.
 func (t *tree) sendLatestRow(stream io.Writer, v *version, request *repairRequest) error {
+	value, isFound, err := (&reader{version: v, onWork: ignoreWork}).getStored(request.table, request.keys.First)
+	if isLostKeys(err) {
+		return cmp.Or(t.sendHistory(stream, request, 0), error(&sourceDamageError{lastKey: request.keys.First, message: err.Error()}))
+	}
+	if err != nil {
+		return err
+	}
 	var index uint64
 	for _, f := range v.files[request.table] {
 		index = max(index, f.newestIndex)
@@ -116,11 +165,7 @@ func (t *tree) sendLatestRow(stream io.Writer, v *version, request *repairReques
 	if index > request.maxIndex {
 		return fmt.Errorf("the row is as of index %d, expected at most %d", index, request.maxIndex)
 	}
-	value, isFound, err := (&reader{version: v, onWork: ignoreWork}).getStored(request.table, request.keys.First)
-	if err == nil {
-		err = t.sendHistory(stream, request, max(request.minIndex, index))
-	}
-	if err != nil {
+	if err := t.sendHistory(stream, request, max(request.minIndex, index)); err != nil {
 		return err
 	}
 	frame := codec.AppendUint([]byte{rowsFrame}, index)

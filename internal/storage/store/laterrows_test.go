@@ -19,12 +19,12 @@ func TestFollowerPassesDamagedRowThatPeersHaveOnlyAsOfLaterIndex(t *testing.T) {
 	for range maxFailedRepairCount {
 		_ = store.Repair(sources, appliedIndex)
 	}
-	if value, index, err := store.fetchLaterRow(key); err == nil {
-		t.Fatalf("fetchLaterRow accepted %v as of index %d, although %d is the last committed one", value, index, commitIndex)
+	if row, err := store.fetchLaterRow(state.Rows, key); err == nil {
+		t.Fatalf("fetchLaterRow accepted %v as of index %d, although %d is the last committed one", row.value, row.index, commitIndex)
 	}
 	for commitIndex = peerIndex + 1; appliedIndex < commitIndex; appliedIndex++ {
 		hint := state.NewRowHint(key)
-		value, _ := store.GetRowOrLater(key, &hint)
+		value, _, _ := store.GetRowOrLater(state.Rows, key, &hint, false)
 		if store.IsLaterRow(key) != (appliedIndex < peerIndex) || store.GetLaterRowIndex() != peerIndex {
 			t.Fatalf("after index %d, IsLaterRow is %t and GetLaterRowIndex %d", appliedIndex, store.IsLaterRow(key), store.GetLaterRowIndex())
 		}
@@ -43,7 +43,7 @@ func TestFollowerPassesDamagedRowThatPeersHaveOnlyAsOfLaterIndex(t *testing.T) {
 func TestFileWithLaterRowHasItsIndex(t *testing.T) {
 	_, store := openDamagedStore(t, Options{})
 	store.TrackEntries(func() uint64 { return 2 })
-	store.putLaterRow([]byte("account"), new(state.NewRowHint([]byte("account"))), []byte{5}, 5)
+	store.putLaterRow(state.Rows, []byte("account"), fetchedRow{[]byte{5}, true, 5})
 	store.Put(state.Rows, []byte("other"), []byte{3})
 	if span, expected := store.takeWrittenSpans(6)[state.Rows], (logSpan{2, 5, 5}); span != expected {
 		t.Fatalf("the span is %v, expected %v", span, expected)

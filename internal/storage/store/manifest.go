@@ -14,6 +14,12 @@ import (
 
 const manifestMagic = "CKDB-MAN"
 
+// A file's table number has flags above it, which need cluster version 2. The bits from transferShift on are a transferKind.
+const (
+	changeFileFlag = 1 << 8
+	transferShift  = 9
+)
+
 var (
 	// manifestNames are two copies, because no peer can supply a replica's list of files.
 	manifestNames = []string{"MANIFEST-A", "MANIFEST-B"}
@@ -28,13 +34,31 @@ type manifest struct {
 	files      []fileInfo
 }
 
-func encodeManifest(sequence uint64, c *contents) []byte {
-	files := c.listFiles()
-	buffer := appendUints([]byte(manifestMagic), formatVersion, sequence, c.checkpoint.Index, c.checkpoint.Term, uint64(len(files)))
-	for _, f := range files {
-		buffer = f.descriptor.Append(appendUints(buffer, f.number, uint64(f.table), f.baseIndex, f.lastIndex, f.newestIndex))
+func newManifest(sequence uint64, c *contents) manifest {
+	m := manifest{sequence: sequence, checkpoint: c.checkpoint}
+	for _, f := range c.listFiles() {
+		info := f.fileInfo
+		info.transfer = intactTransfer
+		m.files = append(m.files, info)
 	}
-	buffer = append(buffer, c.checkpoint.Metadata...)
+	return m
+}
+
+func encodeManifest(sequence uint64, c *contents) []byte { return newManifest(sequence, c).encode() }
+
+func (m manifest) encode() []byte {
+	buffer := appendUints([]byte(manifestMagic), formatVersion, m.sequence, m.checkpoint.Index, m.checkpoint.Term, uint64(len(m.files)))
+	for _, f := range m.files {
+		tableAndFlags := uint64(f.table) | uint64(f.transfer)<<transferShift
+		if f.deferredRows != nil {
+			tableAndFlags |= changeFileFlag
+		}
+		buffer = f.descriptor.Append(appendUints(buffer, f.number, tableAndFlags, f.baseIndex, f.lastIndex, f.newestIndex))
+		for _, row := range f.deferredRows {
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, row.firstIndex), row.changes)
+		}
+	}
+	buffer = append(buffer, m.checkpoint.Metadata...)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer, castagnoli))
 }
 
@@ -58,9 +82,16 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 	}
 	m.sequence, m.checkpoint.Index, m.checkpoint.Term = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	for range reader.ReadCount() {
-		info := fileInfo{number: reader.ReadUint(), table: readTable(&reader)}
+		number, tableAndFlags := reader.ReadUint(), reader.ReadUint()
+		info := fileInfo{number: number, table: checkTable(&reader, tableAndFlags%changeFileFlag), transfer: transferKind(tableAndFlags >> transferShift)}
+		if tableAndFlags>>transferShift > uint64(omittedTransfer) {
+			reader.Fail()
+		}
 		info.logSpan = logSpan{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
 		info.descriptor = sstable.ReadDescriptor(&reader, version == 2)
+		for i := 0; i < len(info.descriptor.Ranges) && tableAndFlags&changeFileFlag != 0; i++ {
+			info.deferredRows = append(info.deferredRows, deferredRow{reader.ReadUint(), bytes.Clone(reader.ReadBytes())})
+		}
 		m.files = append(m.files, info)
 	}
 	if reader.HasMore() {
@@ -69,8 +100,9 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 	return m, reader.Err()
 }
 
-func readTable(reader *codec.Reader) state.Table {
-	table := reader.ReadUint()
+func readTable(reader *codec.Reader) state.Table { return checkTable(reader, reader.ReadUint()) }
+
+func checkTable(reader *codec.Reader, table uint64) state.Table {
 	if table == 0 || table >= uint64(state.TableCount) {
 		reader.Fail()
 	}

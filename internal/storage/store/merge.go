@@ -44,6 +44,12 @@ func (t *tree) isProbed(table state.Table) bool {
 func (t *tree) startMerges() {
 	for table, files := range t.current.files {
 		isProbed := t.isProbed(state.Table(table))
+		for i, f := range slices.Backward(files) {
+			if f.deferredRows != nil { // A merge with repaired rows would hide that an earlier value precedes its changes.
+				files = files[i+1:]
+				break
+			}
+		}
 		for inputs := selectMergeInputs(files, isProbed); inputs != nil; inputs = selectMergeInputs(files, isProbed) {
 			for _, f := range inputs {
 				f.isMerging = true

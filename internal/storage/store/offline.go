@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -115,7 +114,7 @@ func (o *OfflineDirectory) OpenStore(ctx context.Context, groupName string, conv
 	}
 	c := contents{checkpoint: latest.checkpoint}
 	for _, info := range latest.files {
-		table, err := sstable.Open(o.directory.handles, t.getFilePath(&info), info.descriptor, func() {})
+		table, err := t.openTable(&info, func() {})
 		if err != nil {
 			return nil, errors.Join(err, newOfflineStore(c, nil).Close())
 		}
@@ -190,20 +189,6 @@ func (s *OfflineStore) Get(table state.Table, key []byte) (value []byte, isFound
 }
 
 // ScanIntact is state.Reader's Scan, but skips the keys that a damaged block may have, and passes each such damage to onDamage.
-// It skips them in every file, because an older file can have an outdated value.
 func (s *OfflineStore) ScanIntact(table state.Table, start []byte, visit func(key, value []byte) bool, onDamage func(error)) error {
-	for {
-		s.scans.rows.hasSkipped = false
-		err := s.scans.scan(table, start, visit)
-		var lost *sstable.LostKeysError
-		if !errors.As(err, &lost) {
-			return err
-		}
-		onDamage(err)
-		lastKey := lost.FindLastKey()
-		if s.scans.rows.hasSkipped && bytes.Compare(lastKey, s.scans.rows.skippedKey) < 0 {
-			lastKey = s.scans.rows.skippedKey
-		}
-		start = getNextKey(bytes.Clone(lastKey))
-	}
+	return s.scans.scanReadable(table, start, visit, onDamage)
 }

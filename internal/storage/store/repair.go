@@ -36,7 +36,7 @@ func (s *Store) IsWaitingForRepair() bool { return s.hasBlockedLoads.Load() || s
 
 // IsRepairFailing implements state.RepairReporter.
 func (t *tree) IsRepairFailing() bool {
-	return t.failedRepairCount.Load() >= maxFailedRepairCount && t.GetDamage() != nil
+	return t.hasUnsavedChanges.Load() || t.failedRepairCount.Load() >= maxFailedRepairCount && t.GetDamage() != nil
 }
 
 // Repair repairs as much of the known damage as sources allow. The store must have all writes up to appliedIndex.
@@ -107,8 +107,12 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 	}
 	defer func() { releaseFiles(r.patches) }()
 	salvage := damaged.Salvage()
-	if fetched, err := r.fetchLostRanges(damaged, salvage.LostRanges, sources); err != nil {
-		return errors.Join(err, r.commitPartialRepair(damaged, fetched))
+	resolved, err := r.applyDeferredChanges(damaged, sources)
+	if err != nil {
+		return err
+	}
+	if fetched, err := r.fetchLostRanges(damaged, subtractRanges(salvage.LostRanges, resolved), sources); err != nil {
+		return errors.Join(err, r.commitPartialRepair(damaged, append(fetched, subtractRanges(resolved, v.repairedRanges[damaged])...)))
 	}
 	if err := r.writePatch(); err != nil {
 		return err
@@ -116,6 +120,9 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 	inputs := listTables(r.patches)
 	if salvage.Intact != nil {
 		inputs = append(inputs, salvage.Intact)
+	}
+	if len(inputs) == 0 && damaged.deferredRows != nil { // No change had an effect.
+		return t.commitChange(func(c *contents) bool { return c.replaceFiles([]*file{damaged}) })
 	}
 	repaired, err := t.mergeFiles(damaged.table, r.span, inputs, nil)
 	if err != nil {
@@ -143,6 +150,11 @@ func (r *fileRepair) fetchRange(sources []RepairSource) (*sourceDamageError, err
 	keys := r.request.keys
 	return findCommonDamage(errs, &r.request), fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", keys.First, keys.Last, r.request.table, errs)
 }
+
+// sourceRefusalError is a source's answer that it has no rows as of the requested indexes.
+type sourceRefusalError string
+
+func (e sourceRefusalError) Error() string { return string(e) }
 
 // sendRequest passes each rowsFrame of the reply to addRows, if the source has this replica's history.
 func (t *tree) sendRequest(request repairRequest, source RepairSource, addRows func(*codec.Reader) error) error {
@@ -175,7 +187,7 @@ func (t *tree) sendRequest(request repairRequest, source RepairSource, addRows f
 		case damageFrame:
 			return &sourceDamageError{lastKey: reader.ReadBytes(), lastIndex: reader.ReadUint(), message: string(reader.PeekRest())}
 		default:
-			return errors.New(string(reader.PeekRest()))
+			return sourceRefusalError(reader.PeekRest())
 		}
 	}
 }
@@ -194,6 +206,10 @@ func (r *fileRepair) addRows(reader *codec.Reader) error {
 		}
 		keys.First = append(key, 0)
 	}
+	return r.writePatchIfFull()
+}
+
+func (r *fileRepair) writePatchIfFull() error {
 	if r.bufferSize >= patchCapacity-streamBufferSize {
 		return r.writePatch()
 	}

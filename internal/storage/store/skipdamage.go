@@ -49,6 +49,25 @@ func (*inlineReader) ReadIfIntact(read func()) (isComplete bool) {
 	return abandoningReader{}.ReadIfIntact(read)
 }
 
+// scanReadable is scan without the keys that a damaged block may have, and passes each such damage to onDamage.
+// It skips them in every file, because an older file can have an outdated value.
+func (r *reader) scanReadable(table state.Table, start []byte, visit func(key, value []byte) bool, onDamage func(error)) error {
+	for {
+		r.rows.hasSkipped = false
+		err := r.scan(table, start, visit)
+		var lost *sstable.LostKeysError
+		if !errors.As(err, &lost) {
+			return err
+		}
+		onDamage(err)
+		lastKey := lost.FindLastKey()
+		if r.rows.hasSkipped && bytes.Compare(lastKey, r.rows.skippedKey) < 0 {
+			lastKey = r.rows.skippedKey
+		}
+		start = getNextKey(bytes.Clone(lastKey))
+	}
+}
+
 func isLostKeys(err error) bool {
 	var lost *sstable.LostKeysError
 	return errors.As(err, &lost)

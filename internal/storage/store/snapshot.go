@@ -24,9 +24,30 @@ const (
 	streamBufferSize      = 256 << 10
 )
 
+// transferKind is what a snapshot stream has of a file; see damagedsnapshot.go.
+type transferKind uint8
+
+const (
+	intactTransfer transferKind = iota
+	// damagedTransfer has zeros for the file's damaged parts.
+	damagedTransfer
+	// omittedTransfer has nothing, because no row of the file is readable.
+	omittedTransfer
+)
+
 // WriteSnapshot streams a durable checkpoint that is recent when the stream ends. It checks every byte that it sends.
+// It includes damaged files only while their repair is failing.
 func (t *tree) WriteSnapshot(ctx context.Context, destination io.Writer) error {
-	w := &snapshotWriter{Writer: bufio.NewWriterSize(destination, streamBufferSize), tree: t}
+	return t.writeSnapshot(ctx, destination, t.allowsSecondVersion() && t.IsRepairFailing())
+}
+
+// WriteIntactSnapshot is WriteSnapshot for a receiver that can catch up without it, and so must not exchange its damage for this store's.
+func (t *tree) WriteIntactSnapshot(ctx context.Context, destination io.Writer) error {
+	return t.writeSnapshot(ctx, destination, false)
+}
+
+func (t *tree) writeSnapshot(ctx context.Context, destination io.Writer, allowsDamage bool) error {
+	w := &snapshotWriter{Writer: bufio.NewWriterSize(destination, streamBufferSize), tree: t, allowsDamage: allowsDamage}
 	firstIndex, _ := t.GetDurablePosition()
 	for round := range maxSnapshotRoundCount {
 		sentSize, err := w.writeRound(ctx)
@@ -44,7 +65,8 @@ func (t *tree) WriteSnapshot(ctx context.Context, destination io.Writer) error {
 
 type snapshotWriter struct {
 	*bufio.Writer
-	tree *tree
+	tree         *tree
+	allowsDamage bool
 	// sentSalts identifies the files of the previous round.
 	sentSalts map[uint64]bool
 }
@@ -58,37 +80,49 @@ func (w *snapshotWriter) writeRound(ctx context.Context) (sentSize int64, err er
 		return 0, err
 	}
 	defer v.release()
-	salts := map[uint64]bool{}
-	var newFiles []*file
-	for _, f := range v.listFiles() {
-		salts[f.Salt] = true
-		if !w.sentSalts[f.Salt] {
-			newFiles = append(newFiles, f)
-			err = cmp.Or(err, f.GetDamage())
+	m, files, salts := newManifest(1, &v.contents), v.listFiles(), map[uint64]bool{}
+	var newIndexes []int
+	for i, f := range files {
+		if salts[f.Salt] = true; w.sentSalts[f.Salt] {
+			continue
 		}
-	}
-	if err != nil {
-		return 0, err
+		switch damage := f.GetDamage(); {
+		case damage == nil:
+		case !w.allowsDamage:
+			return 0, damage
+		case f.HasIndex():
+			m.files[i].transfer = damagedTransfer
+		default:
+			m.files[i].transfer = omittedTransfer
+			continue
+		}
+		newIndexes = append(newIndexes, i)
 	}
 	w.sentSalts = salts
-	if err := writeFrame(w, encodeManifest(1, &v.contents)); err != nil {
+	if err := writeFrame(w, m.encode()); err != nil {
 		return 0, err
 	}
-	for _, f := range newFiles {
-		if err := w.writeFile(ctx, f); err != nil {
+	for _, i := range newIndexes {
+		if err := w.writeFile(ctx, files[i], m.files[i].transfer); err != nil {
 			return 0, err
 		}
+		sentSize += files[i].Size
 	}
-	return sumFileSizes(newFiles), w.Flush()
+	return sentSize, w.Flush()
 }
 
-func (w *snapshotWriter) writeFile(ctx context.Context, f *file) error {
+func (w *snapshotWriter) writeFile(ctx context.Context, f *file, transfer transferKind) (err error) {
 	checksum := xxh3.New()
 	output := io.MultiWriter(w, checksum)
-	err := f.ReadVerified(nil, func(data []byte) error {
+	writeData := func(data []byte) error {
 		_, err := output.Write(data)
 		return cmp.Or(err, ctx.Err())
-	})
+	}
+	if transfer == damagedTransfer {
+		err = f.ReadWithDamage(writeData)
+	} else {
+		err = f.ReadVerified(nil, writeData)
+	}
 	if err != nil {
 		return err
 	}
@@ -117,7 +151,11 @@ func (s *stagedSnapshot) Discard() {
 // Its installation waits for the current checkpoint, which is therefore no longer paced.
 func (s *Store) ReadSnapshot(r io.Reader) (state.Snapshot, error) {
 	snapshot := &stagedSnapshot{tree: s.tree}
-	if err := snapshot.readRounds(r); err != nil {
+	err := snapshot.readRounds(r)
+	if err == nil {
+		err = s.protectLastCopies(snapshot)
+	}
+	if err != nil {
 		snapshot.Discard()
 		return nil, fmt.Errorf("receive a snapshot: %w", err)
 	}
@@ -154,7 +192,7 @@ func (s *stagedSnapshot) readRound(r io.Reader, m manifest) error {
 		files[i] = previousFiles[info.descriptor.Salt]
 		if files[i] != nil {
 			files[i].referenceCount.Add(1)
-		} else {
+		} else if info.transfer != omittedTransfer {
 			missingSize += info.descriptor.Size
 		}
 	}
@@ -171,7 +209,10 @@ func (s *stagedSnapshot) readRound(r io.Reader, m manifest) error {
 
 // receiveFile reads a file's contents and their checksum.
 func (t *tree) receiveFile(r io.Reader, info fileInfo) (*file, error) {
-	return t.createFile(info, func(path string, _ *fileInfo) error {
+	f, err := t.createFile(info, func(path string, _ *fileInfo) error {
+		if info.transfer == omittedTransfer {
+			return nil
+		}
 		checksum := xxh3.New()
 		if err := writeFile(t.directory.fileSystem, path, io.TeeReader(io.LimitReader(r, info.descriptor.Size), checksum)); err != nil {
 			return err
@@ -182,6 +223,10 @@ func (t *tree) receiveFile(r io.Reader, info fileInfo) (*file, error) {
 		}
 		return err
 	})
+	if err == nil && info.transfer == damagedTransfer {
+		_ = f.ReportDamage(errors.New("the sender of its snapshot had it damaged"))
+	}
+	return f, err
 }
 
 // commitSnapshot durably replaces the tree's contents, and releases snapshot.

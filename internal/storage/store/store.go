@@ -36,6 +36,7 @@ type Store struct {
 	writtenSpans    [state.TableCount]logSpan
 	getAppliedIndex atomic.Pointer[func() uint64]
 
+	unsaved    unsavedChanges
 	laterRows  laterRows
 	rowSources atomic.Pointer[RowSources]
 
@@ -88,6 +89,9 @@ func (s *Store) releaseContents() {
 	s.releaseBuffer(s.active)
 	s.releaseBuffer(s.frozen)
 	s.reader.version.release()
+	releaseFiles(s.unsaved.listFiles())
+	s.unsaved = unsavedChanges{}
+	s.hasUnsavedChanges.Store(false)
 }
 
 func (s *Store) mustAcquireCurrent() *version {
@@ -139,10 +143,17 @@ func (s *Store) Poll() {
 // The result may have the frozen buffer's rows, which changes no read.
 func (s *Store) refreshVersion() {
 	v := s.mustAcquireCurrent()
-	if v.snapshotCount == s.reader.version.snapshotCount {
-		s.reader.version, v = v, s.reader.version
+	defer v.release()
+	previous := s.reader.version
+	switch {
+	case v.snapshotCount != previous.snapshotCount || v == previous.getSaved():
+		return
+	case s.hasUnsavedChanges.Load():
+		s.reader.version = s.addUnsavedFiles(v)
+	default:
+		s.reader.version = v.retain()
 	}
-	v.release()
+	previous.release()
 }
 
 // Put implements state.Store.

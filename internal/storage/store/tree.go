@@ -46,6 +46,9 @@ type tree struct {
 	damageSignal   chan struct{}
 	// failedRepairCount counts the failed calls of Repair since the store was last intact.
 	failedRepairCount atomic.Int64
+	// hasUnsavedChanges means that only a checkpoint can start the repair of some rows; see unsavedChanges.
+	hasUnsavedChanges atomic.Bool
+	changeFuncs       [state.TableCount]state.ChangeFunc
 	// getHistory is nil for a store without a replica.
 	getHistory func() History
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -32,15 +33,16 @@ func (c *contents) addFiles(files []*file) {
 	}
 }
 
-// replaceFiles replaces adjacent files of one table by output, and reports whether they were all present.
-func (c *contents) replaceFiles(inputs []*file, output *file) bool {
-	files := c.files[output.table]
+// replaceFiles replaces adjacent files of one table by outputs, and reports whether they were all present.
+func (c *contents) replaceFiles(inputs []*file, outputs ...*file) bool {
+	table := inputs[0].table
+	files := c.files[table]
 	start := slices.Index(files, inputs[0])
 	end := start + len(inputs)
 	if start < 0 || end > len(files) || !slices.Equal(files[start:end], inputs) {
 		return false
 	}
-	c.files[output.table] = slices.Concat(files[:start], []*file{output}, files[end:])
+	c.files[table] = slices.Concat(files[:start], outputs, files[end:])
 	c.repairedRanges = maps.Clone(c.repairedRanges)
 	for _, f := range inputs {
 		delete(c.repairedRanges, f)
@@ -68,7 +70,12 @@ type version struct {
 	contents
 	ranges         [state.TableCount]rangeIndex
 	referenceCount atomic.Int32
+	// saved is nil, unless this is that version of the tree plus the files of unsavedChanges. It is not a reference.
+	saved *version
 }
+
+// getSaved returns the version of the tree from which v derives.
+func (v *version) getSaved() *version { return cmp.Or(v.saved, v) }
 
 // newVersion returns a version with one reference.
 func newVersion(c contents) *version {

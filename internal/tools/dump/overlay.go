@@ -98,9 +98,13 @@ func (*overlay) CacheRow([]byte, *state.RowHint, []byte) {}
 
 // To a participant, a lost row is like one of state.LaterRowStore: its value means nothing, and the store ignores its writes.
 
-func (o *overlay) GetRowOrLater(key []byte, _ *state.RowHint) ([]byte, bool) {
-	return o.Get(state.Rows, key)
+func (o *overlay) GetRowOrLater(table state.Table, key []byte, _ *state.RowHint, _ bool) (value []byte, isFound, isLost bool) {
+	value, isFound = o.Get(table, key)
+	return value, isFound, false
 }
+
+// DeferChange is never called, because GetRowOrLater never returns isLost.
+func (*overlay) DeferChange(state.Table, []byte, []byte) {}
 
 func (o *overlay) IsLaterRow(key []byte) bool { return o.lostRows[string(key)] }
 

@@ -16,4 +16,6 @@ The comparison uses applied state, and the blocked group applies nothing. So it 
 | Compare its state at the blocked entry | The commits after that entry are missing, so an intact participant looks ahead of it, and an old one can match. |
 | Derive the history from the unapplied entries | It needs a second implementation of the apply's bookkeeping, and a leader that compares before it has applied its log. An error there is a wrong answer, in exchange for availability after two rare faults. |
 
+**Since then** a group [defers such a change](change-of-lost-row-stopped-group.md), so it is blocked only before cluster version 2, or beyond the limits of that fix.
+
 **Test.** `TestBlockedGroupStopsRebootedSetAsExpected` blocks the group's actors, because the simulator's lost rows affect only reads. It also asserts that the other group serves without a reboot, and once the block ends.

@@ -5,7 +5,7 @@
 **Cause.** Every replica reads the customer's row to apply a hold or its end, but the leader proposed them without that read. A release and a hold's checkout had the same mistake, and so had a new hold whose limit the cached counts decided.
 
 **Fix.** The leader reads the row first, in the reads that it already makes for an expiry, a release or a checkout. A lost row then refuses that request, and the expiry scan repeats the hold after a repair.
-A new hold ignores the cached counts while a repair is failing. A row that goes bad after the read, or under a new hold before the repair has failed, is still the known issue `lost-row-stops-group`.
+A new hold ignores the cached counts while a repair is failing. A row that goes bad after the read, or under a new hold before the repair has failed, now gets a [deferred change](change-of-lost-row-stopped-group.md).
 
 **Rejected.** Skipping the row's write at the apply would make the replicas' states depend on their damage.
 

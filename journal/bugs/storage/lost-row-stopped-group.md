@@ -15,4 +15,4 @@ Reading each prepare's rows before the proposal was rejected: it would put a que
 the simulator's bad blocks now hide rows from votes.
 
 **Cost.** The first request for newly damaged rows stops the group for about 3 s. A follower whose repair fails now waits inside an entry instead of before it, so a
-snapshot restarts its process more often. A commit that was voted on before the row was lost everywhere still stops the group.
+snapshot restarts its process more often. A commit that was voted on before the row was lost everywhere stopped the group, until [its change was deferred](change-of-lost-row-stopped-group.md).

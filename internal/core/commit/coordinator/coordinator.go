@@ -173,7 +173,7 @@ func (c *Coordinator) FinishEntry(index uint64) {
 
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
-	c.proposer = proposer
+	c.proposer, c.table.Holds.IsLeader = proposer, true
 	c.startTerm(now)
 	c.resharder.StartLeading(proposer)
 }
@@ -183,7 +183,7 @@ func (c *Coordinator) StopLeading() {
 	if c.leader != nil {
 		c.endTerm()
 	}
-	c.proposer = nil
+	c.proposer, c.table.Holds.IsLeader = nil, false
 	c.resharder.StopLeading()
 }
 

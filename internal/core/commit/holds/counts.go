@@ -18,7 +18,7 @@ type entryCounts struct {
 	// Until isComplete, counters has only the changes since the scan started, modulo 2^16.
 	counters   [1 << counterBits]uint16
 	isComplete bool
-	// writesUntilRescan is positive after a scan has failed.
+	// writesUntilRescan is positive after a scan has failed, and after invalidate.
 	writesUntilRescan int
 }
 
@@ -49,11 +49,14 @@ func scanCounts(store Store, hasher index.Hasher) *entryCounts {
 
 // getBound returns a number that the entries of a customer's row do not exceed. c may be nil.
 func (c *entryCounts) getBound(customerHash uint64) (bound int, isKnown bool) {
-	if c == nil || !c.isComplete {
+	if c == nil || !c.isComplete || c.writesUntilRescan > 0 {
 		return 0, false
 	}
 	return int(c.counters[getCounterIndex(customerHash)]), true
 }
+
+// invalidate follows a write whose effect on the stored row is unknown.
+func (c *entryCounts) invalidate() { c.writesUntilRescan = rescanWriteCount }
 
 // observeWrite reports whether a new scan is due.
 func (c *entryCounts) observeWrite(customerHash uint64, addedEntryCount int) (needsRescan bool) {

@@ -86,7 +86,7 @@ func IsListedActive(reader state.Reader, customer []byte, attempt schema.Attempt
 }
 
 // ProbeCustomer reads the row that every replica needs to apply the end of a customer's hold. A leader calls it first, so
-// that a lost row fails only that read, instead of blocking the group in the middle of an entry.
+// that it accepts no change of a lost row.
 func ProbeCustomer(reader state.Reader, customer []byte) { reader.Get(state.CustomerHolds, customer) }
 
 // Store is the part of state.Store that a Writer uses.
@@ -126,6 +126,8 @@ type Writer struct {
 	Hasher index.Hasher
 	// Unpaired is nil, or has observed every write since the tables were empty.
 	Unpaired UnpairedCounts
+	// IsLeader is true while the replica leads.
+	IsLeader bool
 	// counts is nil until the first call of Write.
 	counts            *entryCounts
 	recentWriteCount  int
@@ -165,15 +167,25 @@ func (w *Writer) Write(hold *schema.HoldView, customerHash uint64) {
 		w.counts = scanCounts(w.Store, w.Hasher)
 	}
 	var row []byte
+	isLost := false
+	laterRowStore, _ := w.Store.(state.LaterRowStore)
 	switch bound, isKnown := w.counts.getBound(customerHash); {
 	case isKnown && bound == 0:
 	case isKnown && bound == 1 && hold.Status != schema.HoldActive: // The row has only this hold.
 		w.onlyEntry = append(hold.ID.Attempt.AppendKey(w.onlyEntry[:0]), 0, 0, 0)
 		row = w.onlyEntry
+	case laterRowStore != nil:
+		row, _, isLost = laterRowStore.GetRowOrLater(state.CustomerHolds, hold.Customer, nil, w.IsLeader)
 	default:
 		row, _ = w.Store.Get(state.CustomerHolds, hold.Customer)
 	}
-	if w.counts.observeWrite(customerHash, w.writeRows(hold, row)) {
+	if isLost {
+		laterRowStore.DeferChange(state.CustomerHolds, hold.Customer, w.appendEntry(nil, hold))
+	}
+	if isLost || laterRowStore != nil && laterRowStore.IsLaterRow(hold.Customer) {
+		w.counts.invalidate()
+		w.writeState(hold, hold.Status != schema.HoldActive) // In this group's own records, a hold precedes its end.
+	} else if w.counts.observeWrite(customerHash, w.writeRows(hold, row)) {
 		w.counts = nil
 	}
 }
@@ -188,31 +200,52 @@ func (w *Writer) Restore(hold *schema.HoldView) {
 
 // writeRows takes the customer's current row, and returns the change of its number of entries.
 func (w *Writer) writeRows(hold *schema.HoldView, row []byte) (addedEntryCount int) {
-	isEnd := hold.Status != schema.HoldActive
-	w.buffer = w.buffer[:0]
-	hasCounterpart := false
-	for entry := range slices.Chunk(row, entrySize) {
-		if schema.ParseAttemptKey(entry[:filterOffset]) == hold.ID.Attempt {
-			hasCounterpart = true
-		} else {
-			w.buffer = append(w.buffer, entry...)
-		}
-	}
-	if !hasCounterpart {
-		var skus index.SKUFilter
-		for i := range hold.Lines {
-			skus |= w.Hasher.HashSKU(hold.Lines[i].SKU)
-		}
-		w.buffer = codec.AppendBool(binary.BigEndian.AppendUint16(hold.ID.Attempt.AppendKey(w.buffer), uint16(skus)), isEnd)
-	}
-	if w.Unpaired != nil {
-		w.Unpaired.observeWrite(hold.ExpiresAt, hasCounterpart)
+	var hasCounterpart bool
+	if w.buffer, hasCounterpart = appendOtherEntries(w.buffer[:0], row, hold.ID.Attempt); !hasCounterpart {
+		w.buffer = w.appendEntry(w.buffer, hold)
 	}
 	addedEntryCount = (len(w.buffer) - len(row)) / entrySize
 	w.Store.Put(state.CustomerHolds, hold.Customer, w.buffer)
-	if isEnd || !hasCounterpart {
+	w.writeState(hold, hasCounterpart)
+	return addedEntryCount
+}
+
+// appendOtherEntries appends the entries of row, except that of attempt.
+func appendOtherEntries(buffer, row []byte, attempt schema.AttemptID) (result []byte, hasAttempt bool) {
+	for entry := range slices.Chunk(row, entrySize) {
+		if schema.ParseAttemptKey(entry[:filterOffset]) == attempt {
+			hasAttempt = true
+		} else {
+			buffer = append(buffer, entry...)
+		}
+	}
+	return buffer, hasAttempt
+}
+
+func (w *Writer) appendEntry(buffer []byte, hold *schema.HoldView) []byte {
+	var skus index.SKUFilter
+	for i := range hold.Lines {
+		skus |= w.Hasher.HashSKU(hold.Lines[i].SKU)
+	}
+	return codec.AppendBool(binary.BigEndian.AppendUint16(hold.ID.Attempt.AppendKey(buffer), uint16(skus)), hold.Status != schema.HoldActive)
+}
+
+// writeState changes state.Holds. hasCounterpart means that the customer's row had an entry of the hold.
+func (w *Writer) writeState(hold *schema.HoldView, hasCounterpart bool) {
+	if w.Unpaired != nil {
+		w.Unpaired.observeWrite(hold.ExpiresAt, hasCounterpart)
+	}
+	if hold.Status != schema.HoldActive || !hasCounterpart {
 		w.buffer = hold.Append(Position{hold.ExpiresAt, hold.ID}.AppendKey(w.buffer[:0]))
 		w.Store.Put(state.Holds, w.buffer[:keySize], w.buffer[keySize:])
 	}
-	return addedEntryCount
+}
+
+// ApplyDeferredChange is the state.ChangeFunc of state.CustomerHolds, whose changes are entries.
+func ApplyDeferredChange(row []byte, _ bool, entry []byte) (nextRow []byte, nextExists bool) {
+	nextRow, hasCounterpart := appendOtherEntries(nil, row, schema.ParseAttemptKey(entry[:filterOffset]))
+	if !hasCounterpart {
+		nextRow = append(nextRow, entry...)
+	}
+	return nextRow, true
 }

@@ -132,3 +132,43 @@ func TestCountsDoNotReplaceReadOfDamagedStore(t *testing.T) {
 		}
 	}
 }
+
+// laterRowStore cannot read its rows of customers. It applies a deferred change at once, or has each row as of a later entry.
+type laterRowStore struct {
+	deferringStore
+	hasLaterRows bool
+}
+
+func (s *laterRowStore) GetRowOrLater(state.Table, []byte, *state.RowHint, bool) (value []byte, isFound, isLost bool) {
+	return nil, false, !s.hasLaterRows
+}
+
+func (s *laterRowStore) DeferChange(table state.Table, key, change []byte) {
+	row, exists := s.MemoryStore.Get(table, key)
+	row, _ = ApplyDeferredChange(row, exists, change)
+	s.Put(table, key, row)
+}
+
+func (s *laterRowStore) IsLaterRow([]byte) bool { return s.hasLaterRows }
+func (*laterRowStore) GetLaterRowIndex() uint64 { return 0 }
+
+func TestUnreadableRowOfCustomerAffectsNoOtherState(t *testing.T) {
+	active, created, ended := newHold(1, schema.HoldActive), newHold(2, schema.HoldActive), newHold(2, schema.HoldExpired)
+	for hasLaterRows, expectedCount := range map[bool]int{false: 1, true: 0} {
+		store := &laterRowStore{deferringStore{MemoryStore: state.NewMemoryStore()}, hasLaterRows}
+		writer := Writer{Store: store}
+		hash := writer.Hasher.HashName(active.Customer)
+		for _, hold := range []*schema.HoldView{active, created, ended} {
+			writer.Write(hold, hash)
+		}
+		store.finishRead(true)
+		if count := CountActive(store.MemoryStore, active.Customer); count != expectedCount || store.getCount > 0 || writer.HasFewerActive(hash, 1) {
+			t.Errorf("with later rows %t: %d active holds after %d blocking reads, expected %d after none, and no cached count", hasLaterRows, count, store.getCount, expectedCount)
+		}
+		for _, expected := range []*schema.HoldView{active, ended} {
+			if actual := GetState(store, Position{expected.ExpiresAt, expected.ID}); actual != expected.HoldState {
+				t.Errorf("with later rows %t: the state of %v is %+v, expected %+v", hasLaterRows, expected.ID, actual, expected.HoldState)
+			}
+		}
+	}
+}

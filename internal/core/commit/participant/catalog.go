@@ -45,7 +45,8 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 		return fmt.Errorf("operation %d is not a write of this group", request.Operation)
 	}
 	var patched schema.Row
-	createdCount, code := uint64(0), schema.OK
+	var createdCount uint64
+	var code schema.Code
 	switch {
 	case p.resharder.GetPhase() != reshard.Serving:
 		code = schema.NotLeader // The gateway asks again, here or at a successor.
@@ -54,7 +55,7 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	case request.Operation == schema.PatchSKU:
 		patched, code = p.patchSKU(request.Owner, &request.Patch, version)
 	default:
-		createdCount = p.createSKUs(request.Rows, version)
+		createdCount, code = p.createSKUs(request.Rows, version)
 	}
 	if p.leader == nil {
 		return nil
@@ -89,22 +90,26 @@ func setVersion(row *schema.Row, version schema.Version) {
 	row.Version = version
 }
 
-// requireCatalogValue is requireValue for a catalog write. A later row does not show whether that write takes effect, so it counts as one that does.
-func (p *Participant) requireCatalogValue(row *escrow.Row) {
-	if p.requireValue(row); p.isLaterRow(row.Name) {
+// requireCatalogValue is requireValue for a catalog write. A later or lost row does not show whether that write takes effect, so it counts as one that does.
+func (p *Participant) requireCatalogValue(row *escrow.Row) (isLost bool) {
+	if isLost = p.requireValue(row); isLost || p.isLaterRow(row.Name) {
 		p.addUnsharedWrite(row.Name)
 	}
+	return isLost
 }
 
 // createSKUs opens each row, because a new leader can have reserved an absent SKU for a prepare that was refused.
-func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64) {
+// Its code is schema.Unavailable, for an unknown outcome, if a row is lost.
+func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64, code schema.Code) {
 	for _, created := range rows {
 		row := p.openRow(created.Name, state.NewRowHint(created.Name))
-		if p.requireCatalogValue(row); !row.Exists {
+		if p.requireCatalogValue(row) {
+			p.deferCatalogWrite(row.Name, version, &schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{created}})
+			code = schema.Unavailable
+		} else if !row.Exists {
 			p.saveRow(&row.Row, false)
-			created.Name, created.Supplied, created.WrittenOff = row.Name, created.Quantity, 0
-			setVersion(&created, version)
-			row.Row, row.Exists = created, true
+			created.Name = row.Name
+			row.Row, row.Exists = newSKU(created, version), true
 			p.storeRow(&row.Row, &row.Hint)
 			p.prepares.serial++ // As in patchSKU.
 			p.addUnsharedWrite(row.Name)
@@ -112,20 +117,26 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 		}
 		p.book.CloseRow(row)
 	}
-	return createdCount
+	return createdCount, code
 }
 
-// patchSKU returns the SKU without its quantities, which transactions in doubt may have changed.
-func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) (patched schema.Row, code schema.Code) {
-	row := p.openRow(sku, state.NewRowHint(sku))
-	defer p.book.CloseRow(row)
-	if p.requireCatalogValue(row); !row.Exists {
-		return patched, schema.NotFound
+func newSKU(created schema.Row, version schema.Version) schema.Row {
+	created.Supplied, created.WrittenOff = created.Quantity, 0
+	setVersion(&created, version)
+	return created
+}
+
+func checkPatch(row *schema.Row, exists bool, patch *schema.Patch) schema.Code {
+	switch {
+	case !exists:
+		return schema.NotFound
+	case len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version):
+		return schema.PreconditionFailed
 	}
-	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
-		return patched, schema.PreconditionFailed
-	}
-	p.saveRow(&row.Row, true)
+	return schema.OK
+}
+
+func applyPatch(row *schema.Row, patch *schema.Patch, version schema.Version) {
 	if patch.HasPrice {
 		row.Price = patch.Price
 	}
@@ -138,8 +149,23 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	if patch.HasSale {
 		row.Sale = patch.Sale
 	}
+	setVersion(row, version)
+}
+
+// patchSKU returns the SKU without its quantities, which transactions in doubt may have changed.
+func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) (patched schema.Row, code schema.Code) {
+	row := p.openRow(sku, state.NewRowHint(sku))
+	defer p.book.CloseRow(row)
+	if p.requireCatalogValue(row) {
+		p.deferCatalogWrite(sku, version, &schema.Request{Operation: schema.PatchSKU, Owner: sku, Patch: *patch})
+		return patched, schema.Unavailable
+	}
+	if code := checkPatch(&row.Row, row.Exists, patch); code != schema.OK {
+		return patched, code
+	}
+	p.saveRow(&row.Row, true)
+	applyPatch(&row.Row, patch, version)
 	p.book.CountPatch(row)
-	setVersion(&row.Row, version)
 	p.storeRow(&row.Row, &row.Hint)
 	p.addUnsharedWrite(sku)
 	// Later reads must not share the result of a read point that precedes the patch.

@@ -26,10 +26,11 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 		panic(fmt.Sprintf("group %s: attempt %v of group %d committed, although this leader refused it", p.group.Name, id, coordinator))
 	}
 	for _, change := range r.Changes {
-		if !change.IsCard() {
-			p.requireValue(change.Row)
+		if !change.IsCard() && p.requireValue(change.Row) {
+			p.deferEffect(coordinator, s, id, &r.RecordFields, change.Row.Name, change.Effect)
+		} else {
+			p.commitEffect(coordinator, s, id, &r.RecordFields, &change.Row.StoredRow, change.Effect)
 		}
-		p.commitEffect(coordinator, s, id, &r.RecordFields, &change.Row.StoredRow, change.Effect)
 	}
 	s.digest.AddAttempt(id)
 	p.releaseReservation(pending, true)

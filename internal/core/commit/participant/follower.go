@@ -81,7 +81,11 @@ func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id sc
 				continue
 			}
 			*row = escrow.StoredRow{Row: schema.Row{Name: change.Name}, Hint: *hint}
-			row.Exists = p.loadRow(&row.Row, &row.Hint)
+			var isLost bool
+			if row.Exists, isLost = p.loadRow(&row.Row, &row.Hint); isLost {
+				p.deferEffect(coordinator, s, id, fields, change.Name, effect)
+				continue
+			}
 		}
 		p.commitEffect(coordinator, s, id, fields, row, effect)
 	}

@@ -7,14 +7,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// No replica can skip a committed change, so damage that cannot be repaired would stop the whole group at the first one.
-// A leader therefore lets none commit for a row that it cannot read: it votes Contended, and proposes no catalog write.
-// Followers read no row for a prepare.
+// A leader accepts no change of a row that it cannot read: it votes Contended, and proposes no catalog write.
+// Followers read no row for a prepare. For a change that was accepted before the damage, see deferredchanges.go.
 
 // tryLoadRow is loadRow for a vote. It sets row.IsLost instead of waiting for a repair that keeps failing.
 func (p *Participant) tryLoadRow(row *escrow.Row) {
 	if p.fallibleStore == nil {
-		row.Exists = p.loadRow(&row.Row, &row.Hint)
+		row.Exists, row.IsLost = p.loadRow(&row.Row, &row.Hint)
 		return
 	}
 	var value []byte
@@ -23,11 +22,12 @@ func (p *Participant) tryLoadRow(row *escrow.Row) {
 	}
 }
 
-// requireValue precedes a committed change of row, which another leader may have accepted.
-func (p *Participant) requireValue(row *escrow.Row) {
+// requireValue precedes a committed change of row, which another leader may have accepted. deferChange must follow isLost.
+func (p *Participant) requireValue(row *escrow.Row) (isLost bool) {
 	if row.IsLost {
-		row.Exists = p.loadRow(&row.Row, &row.Hint)
+		row.Exists, isLost = p.loadRow(&row.Row, &row.Hint)
 	}
+	return isLost
 }
 
 // proposeIfReadable proposes a catalog write, whose encoded form is encoded, once it has read all its rows.

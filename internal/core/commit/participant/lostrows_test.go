@@ -15,7 +15,8 @@ import (
 // damagedStore gives up on every fallible read, and has its rows as of laterIndex.
 type damagedStore struct {
 	*state.MemoryStore
-	laterIndex uint64
+	laterIndex    uint64
+	defersChanges bool
 }
 
 func (*damagedStore) TryGetRow([]byte, *state.RowHint) ([]byte, bool, bool) { return nil, false, true }
@@ -23,8 +24,20 @@ func (*damagedStore) TryRead(func(state.Reader)) bool                       { re
 func (s *damagedStore) IsLaterRow([]byte) bool                              { return s.laterIndex > 0 }
 func (s *damagedStore) GetLaterRowIndex() uint64                            { return s.laterIndex }
 
-func (s *damagedStore) GetRowOrLater(key []byte, hint *state.RowHint) ([]byte, bool) {
-	return s.GetRow(key, hint)
+func (s *damagedStore) GetRowOrLater(_ state.Table, key []byte, hint *state.RowHint, _ bool) (value []byte, isFound, isLost bool) {
+	if s.defersChanges {
+		return nil, false, true
+	}
+	value, isFound = s.GetRow(key, hint)
+	return value, isFound, false
+}
+
+// DeferChange applies change at once, to the row that the participant could not read.
+func (s *damagedStore) DeferChange(table state.Table, key, change []byte) {
+	value, exists := s.Get(table, key)
+	if value, exists = ApplyDeferredChange(value, exists, change); exists {
+		s.Put(table, key, value)
+	}
 }
 
 // followPrepare returns a follower with a balance of 5 in the account that change names, and a prepare of change.

@@ -19,18 +19,18 @@ func decodeRow(row *schema.Row, value []byte) {
 	}
 }
 
-// loadRow reads the row with the Name of row, whose other fields are zero.
-func (p *Participant) loadRow(row *schema.Row, hint *state.RowHint) (exists bool) {
+// loadRow reads the row with the Name of row, whose other fields are zero. deferChange must follow isLost.
+func (p *Participant) loadRow(row *schema.Row, hint *state.RowHint) (exists, isLost bool) {
 	var value []byte
-	if p.leader == nil && p.laterRowStore != nil {
-		value, exists = p.laterRowStore.GetRowOrLater(row.Name, hint)
+	if p.laterRowStore != nil {
+		value, exists, isLost = p.laterRowStore.GetRowOrLater(state.Rows, row.Name, hint, p.leader != nil)
 	} else {
 		value, exists = p.store.GetRow(row.Name, hint)
 	}
 	if exists {
 		decodeRow(row, value)
 	}
-	return exists
+	return exists, isLost
 }
 
 func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
