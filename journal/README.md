@@ -237,6 +237,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
+- [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
 - [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
 
 ## Bugs
@@ -611,6 +612,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A group that waits for a lost row stops its whole replica set after a reboot (open)](bugs/storage/blocked-group-stops-rebooted-set.md)
 - [A bad block behind an intact page cache was never repaired](bugs/storage/cached-bad-blocks.md)
 - [The page cache hid a bad manifest](bugs/storage/cached-bad-manifest.md)
+- [A committed change of a lost row stopped its group (N155)](bugs/storage/change-of-lost-row-stopped-group.md)
 - [A replaced disk received three snapshots at once](bugs/storage/concurrent-snapshots.md)
 - [A corrupt last frame lost an acknowledged write](bugs/storage/corrupt-last-frame.md)
 - [A deleted store directory blocked its own repair](bugs/storage/deleted-store-directory.md)
@@ -623,6 +625,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The kernel killed a payment node in a container of 1 GiB](bugs/storage/killed-at-memory-limit.md)
 - [A leader that could not repair its store kept leading](bugs/storage/leader-without-repair.md)
 - [One block that no replica had prevented the repair of the others](bugs/storage/lost-block-prevented-repair.md)
+- [A row that no replica had blocked every snapshot (N155)](bugs/storage/lost-row-blocked-snapshots.md)
 - [One request for a lost row stopped its whole group](bugs/storage/lost-row-stopped-group.md)
 - [A damaged format 1 manifest migrated as an empty store](bugs/storage/migration-damaged-manifest.md)
 - [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
@@ -639,6 +642,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`status` blamed a missing manifest for a store that was not migrated](bugs/storage/unmigrated-store-message.md)
 - [A bad sector in the log prevented every start](bugs/storage/unreadable-log-blocks.md)
 - [A bad sector in `mark-path` or `settings` prevented every start](bugs/storage/unreadable-small-files.md)
+- [Five replicas with different bad blocks of holds never repaired each other (N154)](bugs/storage/unrepaired-holds.md)
 - [An unresponsive member delayed a partial repair by minutes](bugs/storage/unresponsive-member-delayed-repair.md)
 
 ### bugs/testing
