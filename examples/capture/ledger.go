@@ -1,10 +1,12 @@
 package main
 
 import (
-	"crypto/sha256"
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,29 +15,69 @@ import (
 )
 
 // ledger is a directory that stands in for a table outside checkoutdb, or for the processor's lists of captures and
-// refunds. It has one file per authorization, and one per refunded order. A restore does not roll it back.
-type ledger string
-
-// capture is the order for which an authorization was captured.
-type capture struct {
-	OrderID string `json:"order_id"`
-	Amount  int64  `json:"amount"`
+// refunds. It has a log of the captures, and one file per refunded order. A restore does not roll it back.
+type ledger struct {
+	directory  string
+	captureLog *os.File
+	// captures is by authorization.
+	captures map[string]capture
 }
 
-// reserveCapture returns the first order that has named the authorization of order.
-func (l ledger) reserveCapture(order client.Order) (capture, error) {
-	name := fmt.Sprintf("authorization-%x", sha256.Sum256([]byte(order.Payment.Authorization)))
-	var first capture
-	if err := l.loadRecord(name, &first); err != nil || first.OrderID != "" {
-		return first, err
+// capture is the first order that has named an authorization.
+type capture struct {
+	Authorization string `json:"authorization"`
+	OrderID       string `json:"order_id"`
+	Amount        int64  `json:"amount"`
+}
+
+func openLedger(directory string) (*ledger, error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
 	}
-	first = capture{order.OrderID, order.Total}
-	return first, l.saveRecord(name, first)
+	file, err := os.OpenFile(filepath.Join(directory, "captures.jsonl"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	l := &ledger{directory: directory, captureLog: file, captures: map[string]capture{}}
+	if err := errors.Join(l.loadCaptures(), syncDirectory(directory), syncDirectory(filepath.Dir(directory))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return l, nil
+}
+
+// loadCaptures drops a last line that a crash has cut, whose capture was never sent.
+func (l *ledger) loadCaptures() error {
+	reader := bufio.NewReader(l.captureLog)
+	for size := 0; ; {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return errors.Join(l.captureLog.Truncate(int64(size)), l.captureLog.Sync())
+		}
+		var c capture
+		if err := errors.Join(err, json.Unmarshal(line, &c)); err != nil {
+			return fmt.Errorf("%s at byte %d: %w", l.captureLog.Name(), size, err)
+		}
+		l.captures[c.Authorization], size = c, size+len(line)
+	}
+}
+
+// reserveCaptures stores the first order of each authorization, with one sync for all events.
+func (l *ledger) reserveCaptures(events []client.Event) error {
+	var lines bytes.Buffer
+	for _, event := range events {
+		c := capture{event.Order.Payment.Authorization, event.Order.OrderID, event.Order.Total}
+		if _, isReserved := l.captures[c.Authorization]; !isReserved && c.Authorization != "" {
+			l.captures[c.Authorization] = c
+			_ = json.NewEncoder(&lines).Encode(c) // Strings and an integer always encode.
+		}
+	}
+	_, err := lines.WriteTo(l.captureLog)
+	return errors.Join(err, l.captureLog.Sync())
 }
 
 // reserveRefund returns the amount to pay for an EventID, which never changes, and is at most what the other refunds have
 // left of the capture.
-func (l ledger) reserveRefund(event client.Event, captured capture) (int64, error) {
+func (l *ledger) reserveRefund(event client.Event, captured capture) (int64, error) {
 	amounts := map[string]int64{}
 	err := l.loadRecord(captured.OrderID, &amounts)
 	if amount, isReserved := amounts[event.EventID]; isReserved || err != nil {
@@ -50,8 +92,8 @@ func (l ledger) reserveRefund(event client.Event, captured capture) (int64, erro
 }
 
 // loadRecord leaves record unchanged if there is none with name.
-func (l ledger) loadRecord(name string, record any) error {
-	content, err := os.ReadFile(filepath.Join(string(l), name))
+func (l *ledger) loadRecord(name string, record any) error {
+	content, err := os.ReadFile(filepath.Join(l.directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -60,19 +102,12 @@ func (l ledger) loadRecord(name string, record any) error {
 	return json.Unmarshal(content, record)
 }
 
-func (l ledger) saveRecord(name string, record any) error {
+func (l *ledger) saveRecord(name string, record any) error {
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(string(l), name), content)
-}
-
-func (l ledger) createDirectory() error {
-	if err := os.MkdirAll(string(l), 0o755); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(string(l)))
+	return replaceFile(filepath.Join(l.directory, name), content)
 }
 
 // replaceFile is atomic and durable.

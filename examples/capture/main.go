@@ -52,10 +52,11 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 		return err
 	}
 	defer store.Close()
-	payments := ledger(cursorPath + ".refunds")
-	if err := payments.createDirectory(); err != nil {
+	payments, err := openLedger(cursorPath + ".refunds")
+	if err != nil {
 		return err
 	}
+	defer payments.captureLog.Close()
 	saved, err := os.ReadFile(cursorPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -71,10 +72,8 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 		if err != nil {
 			return err
 		}
-		for _, event := range page.Data {
-			if err := handleEvent(event, payments); err != nil {
-				return err
-			}
+		if err := handlePage(page.Data, payments); err != nil {
+			return err
 		}
 		// Saving after the page is settled means that a crash repeats events and never skips one.
 		options.Cursor = page.NextCursor
@@ -87,8 +86,20 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 	}
 }
 
+func handlePage(events []client.Event, payments *ledger) error {
+	if err := payments.reserveCaptures(events); err != nil {
+		return err
+	}
+	for _, event := range events {
+		if err := handleEvent(event, payments); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // handleEvent stops at a type from a later release, because both skipping it and guessing could move the wrong money.
-func handleEvent(event client.Event, payments ledger) error {
+func handleEvent(event client.Event, payments *ledger) error {
 	switch event.Type {
 	case client.EventOrderCommitted, client.EventOrderRefunded, client.EventOrderPartiallyRefunded:
 		return errors.Join(settlePayment(event, payments), recordRefund(event))
@@ -98,15 +109,12 @@ func handleEvent(event client.Event, payments ledger) error {
 
 // settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
 // so that a repeated event moves no money.
-func settlePayment(event client.Event, payments ledger) error {
+func settlePayment(event client.Event, payments *ledger) (err error) {
 	order := event.Order
 	if order.Payment.Authorization == "" {
 		return nil // The order was paid from a stored balance, which also gets its refund.
 	}
-	captured, err := payments.reserveCapture(order)
-	if err != nil {
-		return err
-	}
+	captured := payments.captures[order.Payment.Authorization]
 	action, amount := "capture", order.Total // The total can be less than the authorized amount.
 	if event.Refund != nil {
 		action = "refund" // An order can have several refunds, each with its own EventID.

@@ -1,26 +1,31 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
 )
 
-// handleEvents returns the output for events.
-func handleEvents(t *testing.T, events ...client.Event) (output string, err error) {
+// handleEvents returns the output of a run that gets events as one page.
+func handleEvents(t *testing.T, directory string, events ...client.Event) (output string, err error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
 	}
-	original, payments := os.Stdout, ledger(t.TempDir())
-	os.Stdout = writer
-	for i := 0; i < len(events) && err == nil; i++ {
-		err = handleEvent(events[i], payments)
+	payments, err := openLedger(directory)
+	if err != nil {
+		t.Fatal(err)
 	}
+	defer payments.captureLog.Close()
+	original := os.Stdout
+	os.Stdout = writer
+	err = handlePage(events, payments)
 	os.Stdout = original
 	_ = writer.Close()
 	content, _ := io.ReadAll(reader)
@@ -35,7 +40,7 @@ func newEvent(eventType, eventID, orderID string, refund *client.Refund) client.
 
 func TestOrderThatRepeatsLostOneMovesNoMoreMoney(t *testing.T) {
 	lost := newEvent(client.EventOrderCommitted, "first", "lost", nil)
-	output, err := handleEvents(t, lost, lost, newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}),
+	output, err := handleEvents(t, t.TempDir(), lost, lost, newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}),
 		newEvent(client.EventOrderCommitted, "second", "repeated", nil), newEvent(client.EventOrderRefunded, "all", "repeated", &client.Refund{Amount: 300}))
 	for text, expectedCount := range map[string]int{"capture 300 on card/1 for order lost (key first)": 2, "capture ": 2, "review order repeated": 1, "refund 200 ": 1} {
 		if count := strings.Count(output, text); count != expectedCount || err != nil {
@@ -44,8 +49,30 @@ func TestOrderThatRepeatsLostOneMovesNoMoreMoney(t *testing.T) {
 	}
 }
 
+func TestCapturesShareOneFileThatOutlastsTornWrite(t *testing.T) {
+	directory := t.TempDir()
+	newPage := func(orderPrefix string, count int) (events []client.Event) {
+		for i := range count {
+			events = append(events, newEvent(client.EventOrderCommitted, "event", fmt.Sprint(orderPrefix, i), nil))
+			events[i].Order.Payment.Authorization = fmt.Sprint("card/", i)
+		}
+		return events
+	}
+	for run, expected := range []struct{ captureCount, reviewCount int }{{10, 0}, {11, 9}, {11, 19}} {
+		output, err := handleEvents(t, directory, newPage(fmt.Sprint("run-", run, "-"), 10*(run+1))...)
+		if err != nil || strings.Count(output, "capture ") != expected.captureCount || strings.Count(output, "review ") != expected.reviewCount {
+			t.Fatalf("run %d has the error %v and this output, expected %+v:\n%s", run, err, expected, output)
+		}
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+		content, err := os.ReadFile(paths[0])
+		if err := errors.Join(err, os.Truncate(paths[0], int64(len(content)-5))); err != nil || len(paths) != 1 {
+			t.Fatalf("the ledger has the files %q, expected one; error: %v", paths, err)
+		}
+	}
+}
+
 func TestUnknownTypeStopsConsumer(t *testing.T) {
-	if output, err := handleEvents(t, newEvent("order.later", "event", "order", nil)); output != "" || !strings.Contains(fmt.Sprint(err), "unknown type") {
+	if output, err := handleEvents(t, t.TempDir(), newEvent("order.later", "event", "order", nil)); output != "" || !strings.Contains(fmt.Sprint(err), "unknown type") {
 		t.Errorf("got the output %q and the error %v, expected only an error", output, err)
 	}
 }

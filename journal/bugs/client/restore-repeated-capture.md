@@ -8,4 +8,5 @@
 - **Rejected:** an `event_id` that derives from the authorization, or the authorization as the processor's key. Either changes the key of captures that released consumers have made, so the next reading of the feed from its start would capture them all again.
 - **Limit:** the Go example's ledger lacks the captures of its earlier version, so the changelog asks for a backup at its upgrade.
 - **Tests:** `TestOrderThatRepeatsLostOneMovesNoMoreMoney`, and "an authorization is captured once" in `clients/typescript/test/dev.test.ts`.
-- **Cost:** a consumer makes one more lookup per event. The Go example writes one synced file per card order.
+- **Cost:** a consumer makes one more lookup per event. The Go example syncs its log of captures once per page, and keeps it in memory.
+  Its first fix synced one file per order, and settled 270 orders/s instead of 22,000, as a later tester (a model) found. It now settles 11,800/s on that busy machine (`TestCapturesShareOneFileThatOutlastsTornWrite`).
