@@ -238,6 +238,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 - [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
+- [Third test of the operator's tools](experiments/testing/third-test-operator.md)
 - [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
 
 ## Bugs
