@@ -428,6 +428,7 @@ func TestSalvageOfDisksCopiedUnderLoad(t *testing.T) {
 		c := startCheckedCluster(t, clustertest.Options{})
 		c.startWorkload()
 		c.waitForProgress()
+		c.workload.KeepRows() // Only the payment database has an account's initial balance.
 		c.RequireNoError(c.SaveDisk(c.ListNodes()...))
 		c.waitForProgress()
 		c.workload.Stop()

@@ -25,6 +25,9 @@ type Workload struct {
 	commitCount atomic.Int64
 	cancel      context.CancelFunc
 	clients     sync.WaitGroup
+	// creationMutex guards keepsRows, and is held during the creation of a dataset.
+	creationMutex sync.Mutex
+	keepsRows     bool
 }
 
 // StartWorkload creates the first rows and starts the clients. They start at most writeRate writes per second, and
@@ -65,6 +68,13 @@ func (r *Recorder) StartWorkload(ctx context.Context, seed uint64, writeRate int
 // GetCommitCount returns the number of checkouts and holds that the clients have seen committed.
 func (w *Workload) GetCommitCount() int64 { return w.commitCount.Load() }
 
+// KeepRows returns once the workload creates no further accounts or SKUs.
+func (w *Workload) KeepRows() {
+	w.creationMutex.Lock()
+	defer w.creationMutex.Unlock()
+	w.keepsRows = true
+}
+
 // Stop disconnects the clients, which leaves their requests in flight unknown.
 func (w *Workload) Stop() {
 	w.cancel()
@@ -77,9 +87,13 @@ func (w *Workload) replaceDatasets(ctx context.Context, random *rand.Rand) {
 		if w.dataset.Load().writeCount.Load() < writesPerDataset {
 			continue
 		}
-		if next, err := w.recorder.createDataset(ctx, index, random); err == nil {
-			w.dataset.Store(next)
+		w.creationMutex.Lock()
+		if !w.keepsRows {
+			if next, err := w.recorder.createDataset(ctx, index, random); err == nil {
+				w.dataset.Store(next)
+			}
 		}
+		w.creationMutex.Unlock()
 		index++
 	}
 }

@@ -38,8 +38,9 @@ A slow leader is now replaced, so a busy test machine has unplanned elections. T
 The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first
 term of the election. In 2,000 simulated starts with a stalled first leader, no group lacked a leader for more than a second.
 
-## With read-ahead
+## After 67b5aa4f
 
 | Test | Cause | Fix |
 |---|---|---|
 | `TestFilesBeyondDescriptorLimitStayReadable` | It counted descriptors once its reads had ended, but they had started a background read-ahead, which opens the file itself. The limit is for descriptors between reads. It failed 3 of 180 runs, and a run of CI. | It waits until the count is within the limit, since cached descriptors never close by themselves. 600 runs passed, and a cache with one descriptor too many fails. Waiting for the store's tasks hung, because verification never ends. |
+| `TestSalvageOfDisksCopiedUnderLoad` | The workload replaces its accounts after 300 writes. On a slow machine that fell after the copy, so no source had their initial balances, which `salvage` documents as lost. | The workload keeps its rows from before the copy on. The assertions are unchanged. |
