@@ -67,6 +67,8 @@ const (
 	WitnessedItem
 	// A SalvageItem sets reconcile.State.NeedsSalvage.
 	SalvageItem
+	// A ServiceTimeItem continues with the coordinator's reconcile.ServiceTime in the stream's history. It needs version.Second.
+	ServiceTimeItem
 )
 
 // StreamStart is what a participant remembers of the coordinator that has last used its stream.
@@ -229,6 +231,8 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 			ReadStreamStart(items)
 		case PositionItem:
 			items.ReadUint()
+		case ServiceTimeItem:
+			reconcile.ReadServiceTime(items)
 		case ProbeItem, WitnessedItem:
 			replication.ReadHistoryPoint(items)
 		case LossItem:

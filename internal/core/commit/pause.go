@@ -13,6 +13,9 @@ import (
 // MaxPauseTimeout bounds the delay that a failed command can cause.
 const MaxPauseTimeout = time.Minute
 
+// BackupLeaseDuration is how long a participant's leader keeps any number of a backup's rows without a renewal.
+const BackupLeaseDuration = 20 * time.Second
+
 // pause is the state of one leader. One that ends with its term or at its deadline is not completed, and the command starts again.
 type pause struct {
 	id, epoch, term uint64

@@ -118,6 +118,7 @@ func (m checkpointMetadata) encode() []byte {
 
 // decodeMetadata takes the metadata of a checkpoint at index.
 func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
+	_, encoded = cutHints(encoded)
 	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, map[layout.GroupID]HistoryPoint{}, encoded}
 	if rest, hasMissingPoints := bytes.CutPrefix(encoded, missingPointsPrefix); hasMissingPoints {
 		reader := codec.NewReader(rest)

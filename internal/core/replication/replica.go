@@ -147,8 +147,12 @@ func (r *Replica) restoreMachine() {
 	if r.isRestored {
 		return
 	}
-	metadata := decodeMetadata(r.applied.Index, r.Store.GetCheckpoint().Metadata).machine
-	if err := r.machine.Restore(metadata); err != nil {
+	hints, encoded := cutHints(r.Store.GetCheckpoint().Metadata)
+	err := r.machine.Restore(decodeMetadata(r.applied.Index, encoded).machine)
+	if keeper, isKeeper := r.machine.(HintKeeper); isKeeper && err == nil {
+		err = keeper.RestoreHints(r.applied.Index, hints)
+	}
+	if err != nil {
 		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.Index, err))
 	}
 	r.isRestored = true
@@ -341,7 +345,7 @@ func (r *Replica) saveCheckpoint() {
 	if r.hasLaterRows() {
 		return
 	}
-	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.Index, Term: r.applied.Term, Metadata: r.EncodeMetadata()})
+	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.Index, Term: r.applied.Term, Metadata: r.prependHints(r.EncodeMetadata())})
 	r.unsavedBytes = 0
 }
 

@@ -17,7 +17,8 @@ const (
 	Commit byte = 3
 	// TermOffset has the new offset of attempt terms from Raft terms.
 	TermOffset byte = 4
-	// CoordinatorReconciled has the Raft term in which all participants' comparisons matched.
+	// CoordinatorReconciled has the Raft term in which all participants' comparisons matched. From version.Second on,
+	// the group's time in Unix milliseconds can follow.
 	CoordinatorReconciled byte = 5
 	// RestoredBackup has the ID of a restored backup whose loss an operator accepted.
 	RestoredBackup byte = 6

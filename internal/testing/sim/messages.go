@@ -64,6 +64,8 @@ func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			commit.ReadStreamStart(&reader)
 		case commit.PositionItem:
 			reader.ReadUint()
+		case commit.ServiceTimeItem:
+			reconcile.ReadServiceTime(&reader)
 		case commit.ProbeItem, commit.WitnessedItem:
 			replication.ReadHistoryPoint(&reader)
 		case commit.LossItem:

@@ -19,5 +19,4 @@ A higher limit only moves the trigger.
 
 **Cost.** The apply of an unshared write decodes three more fields of its record. No format or message changes.
 
-**Still open.** A replica that starts from a checkpoint with an unwitnessed write holds every subject (`TestRestartAfterUnwitnessedCancellationBlocksEarlierHoldAsExpected`).
-The checkpoint would need the lowest unwitnessed subject, which is a change of format, and was not attempted. The subjects of an inventory group are hashes, so by the code over 65,536 unwitnessed creations or patches still delay nearly all its SKUs.
+**Still open.** The subjects of an inventory group are hashes, so by the code over 65,536 unwitnessed creations or patches still delay nearly all its SKUs. Restarts have [their own fix](restart-forgot-unwitnessed-subjects.md).

@@ -23,7 +23,6 @@ A participant learns the result from a message that can outlive a swap of its di
 
 **Limits.** Nothing is stored before `finalize-upgrade`, or if the accuser's disks are replaced within the commit that follows the report.
 A participant also stores nothing if only the digests differ, by fewer commits than it has pending prepares. That needs a copy from within about 500 ms of the coordinator's last logged position.
-After a mutual accusation the bug remains, as a second tester (a model) showed: both sides are symmetric, and the first rejected option is what storing it would do. `TestMutualRollbackEndsWithSecondReturnAsExpected` shows it.
-A time in each history ID would break that symmetry, so that only the earlier history stores the point. It was rejected on paper: one wrong clock would then disable the latest disks for good, and IDs of earlier releases have no time.
+A mutual accusation stored nothing either, as a second tester (a model) showed. It has [its own fix](mutual-rollback-cleared-itself.md).
 
 **Tests.** `TestProvenLossEndsOnlyWithLastEvidenceOfLostWrites` now requires the refusal, in both orders and across a reboot, and fails without the fix. `TestMissingPointOutlastsCheckpointUntilHistoryHasIt` covers the checkpoint.

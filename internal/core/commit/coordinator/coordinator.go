@@ -118,7 +118,7 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 	case command.Maintenance:
 		c.applyMaintenance(now, reader.PeekRest())
 	case command.CoordinatorReconciled:
-		c.state.ReconciledTerm = reader.ReadUint()
+		c.applyReconciled(&reader)
 	case command.PeerPoint:
 		c.state.History.SetPeerPosition(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
 	case command.Heartbeat:

@@ -58,6 +58,8 @@ type leader struct {
 	termEnd      termEnd
 	// proposedEpoch is that of the last barrier proposed in this term.
 	proposedEpoch uint64
+	// hasProposedServiceTime means that the last proposed command.CoordinatorReconciled has a time.
+	hasProposedServiceTime bool
 
 	// Scratch space.
 	voteChunk voteChunk

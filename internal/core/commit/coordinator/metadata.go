@@ -26,6 +26,8 @@ type metadata struct {
 	// holdsActiveFrom is the highest command.HoldsEnded, unless a command.TimeSetBack has lowered it.
 	// It only shortens a new leader's scan, so 0 is always valid.
 	holdsActiveFrom int64
+	// serviceTime is set by command.CoordinatorReconciled.
+	serviceTime reconcile.ServiceTime
 }
 
 // EncodeMetadata implements replication.StateMachine.
@@ -35,8 +37,11 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	buffer = c.maintainer.Append(codec.AppendInt(codec.AppendBool(buffer, c.areSalesVerified), c.holdsActiveFrom))
 	buffer = c.resharder.AppendState(buffer)
 	buffer = schema.AppendAcceptedLosses(buffer, c.losses...)
-	if c.lastSetBack != (schema.Interval{}) { // Only a command of version.Second sets it.
+	if c.lastSetBack != (schema.Interval{}) || c.serviceTime.First != 0 { // Only commands of version.Second set these.
 		buffer = codec.AppendInt(codec.AppendInt(buffer, c.lastSetBack.StartsAt), c.lastSetBack.EndsAt)
+	}
+	if c.serviceTime.First != 0 {
+		buffer = c.serviceTime.Append(buffer)
 	}
 	return buffer
 }
@@ -76,5 +81,16 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	if version > 3 && reader.HasMore() {
 		c.lastSetBack = schema.Interval{StartsAt: reader.ReadInt(), EndsAt: reader.ReadInt()}
 	}
+	if version > 3 && reader.HasMore() {
+		c.serviceTime = reconcile.ReadServiceTime(&reader)
+	}
 	return reader.Err()
+}
+
+// EncodeHints implements replication.HintKeeper.
+func (c *Coordinator) EncodeHints() []byte { return c.gate.EncodeHints() }
+
+// RestoreHints implements replication.HintKeeper.
+func (c *Coordinator) RestoreHints(index uint64, hints []byte) error {
+	return c.gate.RestoreHints(index, hints)
 }

@@ -65,7 +65,7 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	}
 	l := s.leader
 	if l.reconciliation.AddComparison(s.group, comparison) {
-		l.proposer.Propose(codec.AppendUint([]byte{command.CoordinatorReconciled}, l.proposer.GetTerm()))
+		l.proposeReconciled(l.now)
 	}
 	if l.reconciliation.IsBehind(s.group) {
 		l.state.History.ProposeMissingPoint(s.group, opening.PeerPosition)
@@ -75,7 +75,8 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 func (s *outgoingStream) compareEvidence(participant reconcile.Evidence) reconcile.Comparison {
 	l := s.leader
 	compared := l.state.History.SelectComparedPoint(s.group, participant.PeerPosition)
-	own := reconcile.NewEvidence(l.state.History, &l.maintainer.MaintenanceState, *l.digests.GetDigest(s.group), s.positions.latest, compared)
+	own := reconcile.NewEvidence(l.state.History, &l.maintainer.MaintenanceState, *l.digests.GetDigest(s.group), s.positions.latest, compared, l.omitFutureTime(l.serviceTime))
+	participant.ServiceTime = l.omitFutureTime(participant.ServiceTime)
 	return reconcile.Compare(own, participant)
 }
 

@@ -43,6 +43,8 @@ type streamPositions struct {
 	latest, logged replication.HistoryPoint
 	// requestedIndex is the highest reconcile.Positions.RequiredIndex whose commit.WitnessedItem is pending or sent.
 	requestedIndex uint64
+	// hasServiceTime means that the stream has a commit.ServiceTimeItem.
+	hasServiceTime bool
 }
 
 // isUnshared reports whether no payment group has evidence of a record's outcome. The abort of a declined attempt is no
@@ -94,7 +96,9 @@ func (l *leader) deliverWhenWitnessed(now time.Time, id schema.AttemptID, delive
 
 // flushPositions starts the batches that only carry this group's position. Its result is as for Flush.
 func (l *leader) flushPositions(now time.Time) (wakeAt time.Time) {
+	l.proposeMissingServiceTime(now)
 	for _, s := range l.streams {
+		s.sendServiceTime(now)
 		isAwaited := s.IsPayment() && s.positions.sentIndex < l.gate.GetRequiredIndex()
 		if (isAwaited || s.positions.sentIndex < l.heartbeat.index) && s.IsReachable(now) {
 			s.AddItem(now, s.appendPosition(nil))

@@ -18,7 +18,7 @@ import (
 // commit.BarrierPassed ahead of the votes. It has the rows as of the first barrier to arrive, plus the later commits of
 // attempts before their own coordinator's boundary.
 
-// These limits bound the cost of a backup whose client has ended.
+// These limits bound the cost of a backup whose client has ended. A leader exceeds them while it hears from the client.
 const (
 	maxSavedRowCount = 1 << 20
 	savedRowLifetime = 10 * time.Minute
@@ -27,15 +27,17 @@ const (
 // savedRows has the backup's values of the rows that have changed since, with "" for an absent row. It is not in
 // checkpoints: a replica that has lost it refuses to export rows, and the client starts another backup.
 type savedRows struct {
-	values    map[string]string
-	expiresAt time.Time
+	values map[string]string
+	// renewedAt is the time of the barrier, or of the client's last schema.GetState with its epoch.
+	expiresAt, renewedAt time.Time
 }
 
-func (r *savedRows) expire(now time.Time) {
+func (r *savedRows) expire(now time.Time, isLeader bool) {
 	switch {
 	case r.values == nil:
 	case r.expiresAt.IsZero():
-		r.expiresAt = now.Add(savedRowLifetime)
+		r.expiresAt, r.renewedAt = now.Add(savedRowLifetime), now
+	case isLeader && now.Sub(r.renewedAt) < commit.BackupLeaseDuration:
 	case now.After(r.expiresAt) || len(r.values) > maxSavedRowCount:
 		*r = savedRows{}
 	}
@@ -105,6 +107,9 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 	case action.Action == schema.ExportItems && p.lastInvalidEpoch > 0 && action.Number <= p.lastInvalidEpoch:
 		p.responder.RespondCode(caller, schema.CursorInvalidated)
 	case action.Action != schema.ExportItems:
+		if action.Action == schema.GetState && action.Number == p.maintainer.Barrier.Epoch {
+			p.saved.renewedAt = p.now
+		}
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
 		p.maintainer.RespondWithState(p.leader.proposer, p.state.History, caller, &action, func(result *schema.GroupState) {
 			result.PendingCount = uint64(p.prepares.all.CountReservations())

@@ -17,7 +17,11 @@ func TestFormatsAreFrozen(t *testing.T) {
 	p := &Participant{group: &layout.Group{ID: 11}, outbox: recorder.NewOutbox()}
 	p.sendReply(message.Address{}, 12, 13, commit.Applied, []byte{14})
 	recorder.AddPayload(values, "StreamReply")
-	golden.AddAppended(values, "message.StreamReply/Opening", (*commit.Opening).Append)
+	golden.AddSamples(values, "message.StreamReply/Opening", func(opening *commit.Opening) []byte {
+		opening.ServiceTime = reconcile.ServiceTime{}
+		return opening.Append(nil)
+	})
+	golden.AddAppended(values, "message.StreamReply/Opening with a service time", (*commit.Opening).Append)
 	golden.AddAppended(values, "message.StreamReply/Positions", (*reconcile.Positions).Append)
 	for _, verdict := range []commit.Verdict{commit.Yes, commit.No, commit.Queued} {
 		golden.AddSamples(values, fmt.Sprint("message.StreamReply/Vote ", uint8(verdict)), func(vote *commit.Vote) []byte {

@@ -21,6 +21,8 @@ const (
 	metadataVersion = 4
 	// lossesTag replaces a group ID before the losses of the preceding stream, if it has any.
 	lossesTag = 1 << 16
+	// serviceTimeTag does the same for its service time, which only an item of version.Second sets.
+	serviceTimeTag = lossesTag + 1
 
 	typicalPrepareSize = 80
 )
@@ -45,6 +47,9 @@ func (p *Participant) EncodeMetadata() []byte {
 		buffer = s.lastRecordedTransfer.Append(s.lastUnrecordedTransfer.Append(buffer))
 		if len(s.losses) > 0 {
 			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
+		}
+		if s.serviceTime.Last != 0 {
+			buffer = s.serviceTime.Append(codec.AppendUint(buffer, serviceTimeTag))
 		}
 	}
 	return buffer
@@ -89,8 +94,20 @@ func (p *Participant) Restore(metadata []byte) error {
 			reader.ReadUint()
 			p.addLosses(s, schema.ReadAcceptedLosses(&reader))
 		}
+		if lookahead := reader; lookahead.ReadUint() == serviceTimeTag {
+			reader.ReadUint()
+			s.serviceTime = reconcile.ReadServiceTime(&reader)
+		}
 	}
 	return reader.Err()
+}
+
+// EncodeHints implements replication.HintKeeper.
+func (p *Participant) EncodeHints() []byte { return p.gate.EncodeHints() }
+
+// RestoreHints implements replication.HintKeeper.
+func (p *Participant) RestoreHints(index uint64, hints []byte) error {
+	return p.gate.RestoreHints(index, hints)
 }
 
 func (s *source) readLastTransfers(reader *codec.Reader, version uint64) {

@@ -245,7 +245,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	p.responder.Flush(now)
 	p.prepares.all.TrackAge(now, p.prepares.serial, &schema.Row{}, false)
 	wakeAt = message.GetEarlier(wakeAt, p.proposeRefusals(now))
-	p.saved.expire(now)
+	p.saved.expire(now, p.leader != nil)
 	return message.GetEarlier(wakeAt, p.requestComparisons(now))
 }
 

@@ -27,6 +27,8 @@ type source struct {
 	barrier        schema.Barrier
 	losses         []schema.AcceptedLoss // see commit.Opening
 	pending        pendingTable
+	// serviceTime is that of the commit.ServiceTimeItem since the last commit.HistoryItem, if any.
+	serviceTime reconcile.ServiceTime
 	// lastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a row in state.Transfers,
 	// as those of earlier releases did. It depends on the checkpoint at the upgrade, so replicas can differ in it.
 	lastUnrecordedTransfer schema.AttemptID

@@ -43,9 +43,9 @@ func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 }
 
 func (p *Participant) getEvidence(coordinator layout.GroupID) reconcile.Evidence {
-	history, digest := p.state.History, p.prepares.peekSource(coordinator).digest
+	history, s := p.state.History, p.prepares.peekSource(coordinator)
 	compared := history.SelectComparedPoint(coordinator, p.getStreamView(coordinator).knownPosition)
-	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, digest, history.GetPeerPosition(coordinator), compared)
+	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, s.digest, history.GetPeerPosition(coordinator), compared, s.serviceTime)
 }
 
 func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {

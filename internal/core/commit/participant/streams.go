@@ -177,6 +177,9 @@ func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, it
 		p.state.NeedsSalvage = true
 	case commit.HistoryItem:
 		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
+		s.serviceTime = reconcile.ServiceTime{}
+	case commit.ServiceTimeItem:
+		s.serviceTime = reconcile.ReadServiceTime(items)
 	case commit.ProbeItem:
 		replication.ReadHistoryPoint(items)
 	case commit.PositionItem:

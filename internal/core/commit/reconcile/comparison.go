@@ -16,11 +16,19 @@ type Evidence struct {
 	// BackupID is that of the restore that it has started, or 0. No digest counts restored writes.
 	BackupID    uint64
 	IsRestoring bool
+	// ServiceTime is that of the coordinator's group, as this side has stored it.
+	ServiceTime ServiceTime
 }
 
+// The flags of an encoded Evidence.
+const (
+	restoringFlag = 1 << iota
+	serviceTimeFlag
+)
+
 // NewEvidence returns the Evidence of a group whose position knownPosition the other side knows.
-func NewEvidence(history History, maintenance *schema.MaintenanceState, digest CommitDigest, peerPosition, knownPosition replication.HistoryPoint) Evidence {
-	return Evidence{digest, peerPosition, !history.ContainsPoint(knownPosition), maintenance.BackupID, maintenance.Mode == schema.Restoring}
+func NewEvidence(history History, maintenance *schema.MaintenanceState, digest CommitDigest, peerPosition, knownPosition replication.HistoryPoint, serviceTime ServiceTime) Evidence {
+	return Evidence{digest, peerPosition, !history.ContainsPoint(knownPosition), maintenance.BackupID, maintenance.Mode == schema.Restoring, serviceTime}
 }
 
 // History is the part of a replication.History that a comparison uses.
@@ -33,12 +41,21 @@ func (e Evidence) hasFinishedRestore() bool { return e.BackupID != 0 && !e.IsRes
 // Append appends the encoding of e.
 func (e Evidence) Append(buffer []byte) []byte {
 	buffer = codec.AppendBool(e.PeerPosition.Append(e.Digest.Append(buffer)), e.LacksPosition)
-	return codec.AppendBool(codec.AppendUint(buffer, e.BackupID), e.IsRestoring)
+	if buffer = codec.AppendBool(codec.AppendUint(buffer, e.BackupID), e.IsRestoring); e.ServiceTime.Last != 0 {
+		buffer[len(buffer)-1] |= serviceTimeFlag
+		buffer = e.ServiceTime.Append(buffer)
+	}
+	return buffer
 }
 
 // ReadEvidence reads a value written by Evidence.Append.
 func ReadEvidence(reader *codec.Reader) Evidence {
-	return Evidence{ReadCommitDigest(reader), replication.ReadHistoryPoint(reader), reader.ReadBool(), reader.ReadUint(), reader.ReadBool()}
+	e := Evidence{Digest: ReadCommitDigest(reader), PeerPosition: replication.ReadHistoryPoint(reader), LacksPosition: reader.ReadBool(), BackupID: reader.ReadUint()}
+	flags := reader.ReadUint8()
+	if e.IsRestoring = flags&restoringFlag != 0; flags&serviceTimeFlag != 0 {
+		e.ServiceTime = ReadServiceTime(reader)
+	}
+	return e
 }
 
 // Loss is a rollback that the digests need not show.
@@ -49,6 +66,8 @@ const (
 	MissingPosition Loss = iota + 1
 	// MissingRestore means that a side lacks the restore of a backup that the other one has finished.
 	MissingRestore
+	// EarlierHistory means that each side lacks writes of the other, and that this one's history has served first.
+	EarlierHistory
 )
 
 // Comparison is what a coordinator finds when it opens a stream. The zero value is a match.
@@ -71,6 +90,13 @@ func Compare(coordinator, participant Evidence) Comparison {
 		c.ParticipantLoss = MissingPosition
 	case coordinator.hasFinishedRestore() && participant.BackupID != coordinator.BackupID: // Every group starts a restore before any finishes it.
 		c.ParticipantLoss = MissingRestore
+	}
+	switch {
+	case !c.hasCoordinatorLoss() || !c.hasParticipantLoss():
+	case coordinator.ServiceTime.IsBefore(participant.ServiceTime):
+		c.CoordinatorLoss = EarlierHistory
+	case participant.ServiceTime.IsBefore(coordinator.ServiceTime):
+		c.ParticipantLoss = EarlierHistory
 	}
 	return c
 }

@@ -58,6 +58,28 @@ func TestCompareNamesEachSideThatLacksWrites(t *testing.T) {
 	}
 }
 
+func TestOnlyTheEarlierOfTwoHistoriesIsBehind(t *testing.T) {
+	l := newTestLayout()
+	for name, test := range map[string]struct {
+		coordinator, participant ServiceTime
+		expected                 [2]bool
+	}{
+		"an earlier coordinator": {ServiceTime{1, 2}, ServiceTime{1, 3}, [2]bool{true, false}},
+		"an earlier participant": {ServiceTime{1, 3}, ServiceTime{1, 2}, [2]bool{false, true}},
+		"an unknown time":        {ServiceTime{1, 0}, ServiceTime{1, 2}, [2]bool{}},
+		"two bootstraps":         {ServiceTime{1, 2}, ServiceTime{3, 4}, [2]bool{}},
+	} {
+		encoded := codec.NewReader(Evidence{LacksPosition: true, ServiceTime: test.participant}.Append(nil))
+		comparison := Compare(Evidence{LacksPosition: true, ServiceTime: test.coordinator}, ReadEvidence(&encoded))
+		for side, groups := range [][2]layout.GroupID{{firstOrder, firstPayment}, {firstPayment, firstOrder}} {
+			r := NewReconciliation(l, &l.Groups[groups[0]], new(replication.Confirmation))
+			if r.AddComparison(groups[1], comparison); r.IsBehind(groups[1]) != test.expected[side] {
+				t.Errorf("%s: IsBehind is %t in group %d", name, !test.expected[side], groups[0])
+			}
+		}
+	}
+}
+
 func TestPeerDigestsAreEncodedByGroupID(t *testing.T) {
 	var digests, sparse PeerDigests
 	*digests.GetDigest(300), *sparse.GetDigest(300) = newDigest(1), newDigest(1)

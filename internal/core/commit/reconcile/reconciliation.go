@@ -59,10 +59,13 @@ func (r *Reconciliation) HasLostCommits() bool {
 	return false
 }
 
-// IsBehind reports whether peer proves that this group was rolled back, and lacks nothing that this group knows of it.
-// A peer on disks of an abandoned history fails the second condition, so its knowledge is no evidence of a loss.
+// IsBehind reports whether peer proves that this group was rolled back, and either lacks nothing that this group knows of it
+// or has the later history. What a peer on disks of an abandoned history knows is no evidence of a loss.
 func (r *Reconciliation) IsBehind(peer layout.GroupID) bool {
 	c, isCoordinator := r.mismatches[peer], r.group.Kind == layout.Order
+	if isCoordinator && c.CoordinatorLoss == EarlierHistory || !isCoordinator && c.ParticipantLoss == EarlierHistory {
+		return true
+	}
 	return c.hasCoordinatorLoss() == isCoordinator && c.hasParticipantLoss() != isCoordinator
 }
 
@@ -98,6 +101,7 @@ func (r *Reconciliation) ListProblems() []control.Problem {
 var lossFormats = map[Loss]string{
 	MissingRestore:  "%s was rolled back: it lacks the backup that was restored into %s. ",
 	MissingPosition: "%s was rolled back: it lacks a log entry that %s knows. ",
+	EarlierHistory:  "%s was rolled back: its disks are from a history that has served before that of %s. ",
 }
 
 func (r *Reconciliation) describeMismatch(peer layout.GroupID) string {
@@ -106,10 +110,10 @@ func (r *Reconciliation) describeMismatch(peer layout.GroupID) string {
 		coordinator, participant = participant, coordinator
 	}
 	rolledBack, other, loss := coordinator, participant, c.CoordinatorLoss
-	if c.Participant.Count < c.Coordinator.Count || loss == 0 && c.ParticipantLoss != 0 {
+	if loss != EarlierHistory && (c.ParticipantLoss == EarlierHistory || c.Participant.Count < c.Coordinator.Count || loss == 0 && c.ParticipantLoss != 0) {
 		rolledBack, other, loss = participant, coordinator, c.ParticipantLoss
 	}
-	if c.Coordinator == c.Participant {
+	if c.Coordinator == c.Participant || loss == EarlierHistory {
 		return fmt.Sprintf(lossFormats[loss], rolledBack, other)
 	}
 	return fmt.Sprintf("%s was rolled back: %s has %d commits with %s, which has a different set of %d. ",

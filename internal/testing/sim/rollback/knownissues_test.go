@@ -84,24 +84,72 @@ func TestOldDisksBesideStoppedMembersLoseCheckoutAsExpected(t *testing.T) {
 	})
 }
 
-// Each side lacks entries that the other knows, so neither can tell which one is old, and neither stores the mismatch.
-func TestMutualRollbackEndsWithSecondReturnAsExpected(t *testing.T) {
+// Nothing orders the two histories, and the latest disks must not be refused for good.
+func TestMutualRollbackAfterWrongClocksEndsWithSecondReturnAsExpected(t *testing.T) {
 	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
 		common := s.CopyCluster()
-		s.ExecuteCheckouts("abandoned", 3)
-		s.RunFor(2 * time.Second)
-		abandoned := s.CopyCluster()
-		s.RestoreGroups(common...)
-		lost := s.AwaitOutcome(s.Send(s.NewCheckout("lost", 1)), schema.OK)
+		abandoned := abandonHistoryWithFastClocks(s, common)
+		isRepeated := isKeyRepeatedAfterReturns(s, abandoned, sim.OrderGroup)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isRepeated, "the key of an acknowledged checkout has committed again")
+	})
+}
+
+// The marks show writes that the original disks lack, and cannot tell whether a client has made any of them.
+func TestOriginalDisksStayRefusedAfterStartOfTheirCopyAsExpected(t *testing.T) {
+	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
 		s.ClearFaultsAndWaitForRecovery()
-		s.RestoreGroups(abandoned[sim.OrderGroup], abandoned[sim.InventoryGroup])
-		s.RunUntil("a mismatch", func() bool { return describeRollback(s, sim.OrderGroup) != "" })
-		s.RestoreGroups(abandoned[sim.PaymentGroup])
-		s.HealFaults()
-		s.RunFor(5 * time.Second)
-		retry := s.Send(s.NewCheckout("lost", 1))
+		for _, n := range s.ListOtherNodes([]*sim.Node{s.Client}) {
+			n.StopProcess(false)
+		}
+		originals := copyRunningCluster(s)
+		s.HealFaults() // The nodes continue on what are now the copies.
+		s.RunFor(2 * time.Second)
+		restoreWithoutReboot(s, originals...)
+		s.RunFor(2 * time.Second)
+		s.RestartNodes(true, s.ListOtherNodes([]*sim.Node{s.Client})...)
+		read := s.Send(s.NewRead(sim.OrderGroup))
 		s.RunFor(10 * time.Second)
-		isRepeated := retry.Answer != nil && s.AwaitOutcome(retry, schema.OK).Attempt != lost.Attempt
-		knownissue.ExpectFailure(t, knownissue.Deterministic, isRepeated, "the key of order %s has committed again", lost.GetOrderID())
+		knownissue.ExpectFailure(t, knownissue.Deterministic, read.Answer == nil, "the original disks report: %s", describeRollback(s, sim.OrderGroup))
+	})
+}
+
+func copyRunningCluster(s *sim.Scenario) (copies []sim.GroupCopy) {
+	for group := range layout.GroupID(len(s.Groups)) {
+		copies = append(copies, s.CopyRunningGroup(group))
+	}
+	return copies
+}
+
+// Every disk and run directory is then as after an earlier power loss.
+func TestPowerLossOfDisksThatIgnoreSyncLosesCheckoutAsExpected(t *testing.T) {
+	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+		s.ClearFaultsAndWaitForRecovery()
+		written := copyRunningCluster(s)
+		acknowledged := s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
+		s.RestoreGroups(written...)
+		repeated := s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, repeated.Attempt != acknowledged.Attempt, "the retry of an acknowledged checkout has created a second order")
+	})
+}
+
+// The third release must be able to read the log until then, and has no command for a missing position.
+func TestRollbackBeforeFinalizedUpgradeEndsWithSecondReturnAsExpected(t *testing.T) {
+	sim.RunTopologyScenario(t, func(s *sim.Scenario) { // It starts at version.Initial.
+		s.ClearFaultsAndWaitForRecovery()
+		var copies []sim.GroupCopy
+		for _, group := range sim.ScenarioGroups {
+			copies = append(copies, s.CopyRunningGroup(group))
+		}
+		sim.RequireEqual("the checkout's code", s.SubmitAt(s.Client, sim.OrderGroup, s.NewCheckout("lost", 1).Request)().Code, schema.OK)
+		s.RunFor(2 * time.Second)
+		s.HasSeveralHistories = true
+		orderSet, paymentSet := splitCopies(copies, sim.OrderGroup)
+		s.RestoreGroups(orderSet...)
+		requireRollbackReport(s, sim.OrderGroup)
+		s.RunFor(time.Second)
+		s.RestoreGroups(paymentSet...)
+		s.RunFor(5 * time.Second)
+		outcome := s.SubmitAt(s.Client, sim.OrderGroup, s.NewKeyed(schema.GetOutcome, "lost").Request)()
+		knownissue.ExpectFailure(t, knownissue.Deterministic, outcome.Code == schema.NotFound, "the key of an acknowledged checkout is unused")
 	})
 }

@@ -225,7 +225,7 @@ func TestListOfHoldsWaitsOnlyForUnwitnessedWritesOfHolds(t *testing.T) {
 }
 
 // A checkpoint has the index of the last unwitnessed write, but no subjects.
-func TestRestartAfterUnwitnessedCancellationBlocksEarlierHoldAsExpected(t *testing.T) {
+func TestRestartAfterUnwitnessedCancellationBlocksEarlierHold(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		hold := s.AwaitHold(s.NewHold("hold", 1, 600))
 		dropPaymentBatches(s)
@@ -233,9 +233,8 @@ func TestRestartAfterUnwitnessedCancellationBlocksEarlierHoldAsExpected(t *testi
 		s.RunFor(20 * time.Second)
 		s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
 		s.Execute(s.NewRead(sim.OrderGroup))
-		read := s.Send(s.NewHoldRead(hold.ID))
-		s.RunFor(7 * time.Second)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, read.Answer == nil, "the read of a witnessed hold gets no answer")
+		s.Execute(s.NewHoldRead(hold.ID))
+		requireRefusal(s, s.NewKeyed(schema.GetOutcome, "key"))
 	})
 }
 
