@@ -63,6 +63,8 @@ type raftGroup struct {
 	state        recovery.State
 	verification verification
 	detached     detachedLog
+	// unsynced has the appends since the replica was verified, and may begin with some that are synced.
+	unsynced []unsyncedAppend
 	// saveSequence is that of the last log write with raftlog.Record.SavesFiles or IsReset, which a release must not overtake.
 	saveSequence uint64
 	// everLostMembers has each member that the status has listed as lost.

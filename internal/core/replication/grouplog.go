@@ -126,6 +126,7 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 	}
 	record.Entries, g.unidentifiedTerm = appendEntries(nil, m.Entries), 0
 	if len(m.Entries) > 0 {
+		g.recordUnsyncedAppend(m.Entries[0].GetIndex())
 		g.recordStep(trace.EntryAppended, 0, g.log.getLast().Index)
 	}
 	if mustWrite {

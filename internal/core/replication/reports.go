@@ -67,7 +67,7 @@ func (g *raftGroup) createReport() *recovery.Report {
 	stored := &g.log.state
 	conflicts, _ := g.listConflicts()
 	report := &recovery.Report{
-		Incarnation: g.host.incarnation, Term: stored.Term, Last: g.log.getLast(), Commit: stored.Commit, IsLeader: g.isLeader(),
+		Incarnation: g.host.incarnation, Term: stored.Term, Last: g.getReportedLast(), Commit: stored.Commit, IsLeader: g.isLeader(),
 		IsVerified: stored.IsVerified, Damage: stored.Damage, HasKnownLoss: stored.HasKnownLoss, HasRolledBackDisk: g.set.hasKnownLoss(),
 		IsGivenUp: stored.IsGivenUp, Conflicts: conflicts, Returning: g.findReturningMembers(), RecoveryTerm: stored.RecoveryTerm,
 	}

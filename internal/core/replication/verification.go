@@ -136,6 +136,7 @@ func (g *raftGroup) finishRecovery() {
 	}
 	g.logger.Info("disk verified", "target_term", target.Term, "target_index", target.Index)
 	g.state, g.verification = recovery.Verified, verification{}
+	g.unsynced = nil // Its reports no longer show a damage, so they must have all that it has caught up with.
 	stored := &g.log.state
 	stored.IsVerified, stored.Damage, stored.IsGivenUp = true, raftlog.Undamaged, false
 	g.writeRecord(raftlog.Record{})

@@ -16,6 +16,14 @@ Revoking their marks: a log with a revoked mark cannot start on a full disk.
 
 **Cost.** A file of 56 bytes per group in the run directory, only in this case.
 
-**Limit.** A member reports the entries that it holds in memory, since it may yet acknowledge them. If its disk filled within 5 s of the power loss, it can be the only holder
-of the floor, and the group then waits until it has space or restarts. An independent reviewer (a model) observed that under load
-(`TestLongestLogOnFullDiskBlocksRecoveryAsExpected`, expected to fail). Reporting only synced entries was rejected on paper: it would discard the last copy if the three rebooted disks are old.
+## Entries that only full members have
+
+An independent reviewer (a model) then saw the group wait under load, which was listed as `reboot-full-disks`. A member reported the entries in its memory, so if its disk had filled just before the power loss, only members that cannot win an election had the target.
+
+**Fix.** After a stall of 1 s, a verified member that does not lead reports its synced entries, and those that it knows to be committed.
+That had been rejected on paper, because it discards the last copy if the three rebooted disks are old. But a restart of that member's process discards the same entries and more, so every such run was possible already.
+It reports its whole log if that is needed to cover a confirmed term, and always the entries with which it has caught up.
+
+**Cost.** 16 bytes per unsynced append. No message changes.
+
+**Test.** `TestLongestLogOnFullDiskBlocksRecovery` is the former expected failure.

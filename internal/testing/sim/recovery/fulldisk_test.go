@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -31,7 +30,8 @@ func TestPowerFailureBesideFullDisksNeedsNoOperator(t *testing.T) {
 	}
 }
 
-func TestLongestLogOnFullDiskBlocksRecoveryAsExpected(t *testing.T) {
+// Only the memory of the two full members has the last entry, so it must not be the target.
+func TestLongestLogOnFullDiskBlocksRecovery(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		members := s.ListMembers(sim.OrderGroup)
 		for _, n := range members[:2] {
@@ -42,7 +42,7 @@ func TestLongestLogOnFullDiskBlocksRecoveryAsExpected(t *testing.T) {
 		s.RunFor(20 * time.Millisecond)
 		s.RestartNodes(true, members[2:]...)
 		s.RunFor(10 * time.Second)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, slices.ContainsFunc(members[2:], (*sim.Node).IsRecovering),
-			"a rebooted member waits for %s", members[2].GetStatus(sim.OrderGroup).WaitingFor)
+		sim.RequireEqual("whether a rebooted member is recovering", slices.ContainsFunc(members[2:], (*sim.Node).IsRecovering), false)
+		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
 	})
 }
