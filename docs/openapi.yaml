@@ -1136,6 +1136,7 @@ components:
         token_hashes: {type: array, items: {type: string}, description: Identifies the tokens that the node accepts}
         storage_error: {type: string}
         disk_id: {type: string, description: "Identifies a data directory that had an empty replica at the node's start, unless the node has served from another one since its reboot"}
+        start_id: {type: string, description: "Accompanies disk_id, and differs at each start of the node"}
         disk:
           type: object
           description: The file system of the data directory

@@ -268,6 +268,61 @@ func TestInterruptedBootstrapRefusesOtherDisks(t *testing.T) {
 	c.requireEmptyGroups(names...)
 }
 
+// copyEmptyDisks returns a function that reboots all nodes onto images of their present disks.
+func (c *bootstrapCluster) copyEmptyDisks() (rebootOntoImages func()) {
+	names := c.ListNodes()
+	c.RequireNoError(c.Kill(names...))
+	for _, name := range names {
+		c.RequireNoError(os.CopyFS(c.GetDataDirectory(name)+".other", os.DirFS(c.GetDataDirectory(name))))
+	}
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, names...))
+	return func() { c.swapDisks(names...) }
+}
+
+func TestUnfinishedBootstrapRefusesImagesOfItsDisks(t *testing.T) {
+	c := startEmptyNodes(t)
+	c.interruptBootstrap()
+	rebootOntoImages := c.copyEmptyDisks()
+	c.RequireNoError(c.Kill("order-5")) // The command waits for it after it has created the others' groups.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- bootstrap.Run(ctx, c.GetOperator(), bootstrap.Options{}) }()
+	clustertest.WaitUntil(t, "an order node has its groups", func() error {
+		var status control.Status
+		if err := c.callNode("order-1", http.MethodGet, "/v1/status", nil, &status); err != nil || status.Groups[0].IsEmpty {
+			return errors.Join(err, errors.New("order-1 is empty"))
+		}
+		return nil
+	})
+	cancel()
+	if err := <-result; !errors.Is(err, context.Canceled) {
+		t.Fatalf("Run returned %v, expected its cancellation", err)
+	}
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, "order-5"))
+
+	rebootOntoImages()
+	c.requireRefusal("images of their disks from before the bootstrap")
+	c.swapDisks(c.ListNodes()...)
+	c.requireOutput("Created")
+	c.RequireNoError(c.createAccount())
+}
+
+func TestKeptCodeConfirmsNoImagesOfItsDisks(t *testing.T) {
+	c := startEmptyNodes(t)
+	restoreFiles := c.copyBootstrapFiles()
+	restoreFiles()
+	c.requireDiskCode() // Every disk now has its ID.
+	rebootOntoImages := c.copyEmptyDisks()
+	code := c.requireDiskCode()
+	c.RequireCommand("bootstrap", "--confirm-disks", code)
+	c.RequireNoError(c.createAccount())
+
+	restoreFiles()
+	rebootOntoImages()
+	c.requireDiskCode("--confirm-disks", code)
+}
+
 func TestBootstrapForRestoreStoresNoRequestUntilRestoreEnds(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "backup")

@@ -22,8 +22,8 @@ const (
 	permitContent  = "This file authorizes one bootstrap. Its copies do not.\n"
 )
 
-// bootIDPath changes only in tests.
-var bootIDPath = "/proc/sys/kernel/random/boot_id"
+// These change only in tests.
+var bootIDPath, memoryDirectory = "/proc/sys/kernel/random/boot_id", "/dev/shm"
 
 // BootstrapState says on which disks the groups may be created.
 type BootstrapState string
@@ -50,6 +50,9 @@ type BootstrapRecord struct {
 	IsForRestore bool `toml:"for_restore"`
 	// PredecessorID is the cluster_id that the restore must retire first, if any.
 	PredecessorID string `toml:"predecessor_id,omitempty"`
+	// IsBeforeOrderGroups means that only payment groups may exist, so the cluster has not served. Otherwise BootstrapStarted
+	// allows nothing unless some disk has a group.
+	IsBeforeOrderGroups bool `toml:"before_order_groups,omitempty"`
 	// DiskIDs has the node names as keys.
 	DiskIDs map[string]string `toml:"disk_ids"`
 }
@@ -99,7 +102,16 @@ func (c *Config) getPermitID() (string, error) {
 // HasPermit reports whether this is the directory that Create has written in this boot, and no bootstrap has started from it.
 func (c *Config) HasPermit(record BootstrapRecord) bool {
 	id, err := c.getPermitID()
-	return err == nil && id == record.PermitID
+	if err != nil || id != record.PermitID {
+		return false
+	}
+	_, err = os.Lstat(getUsedPermitPath(id))
+	return err != nil
+}
+
+// getUsedPermitPath names a marker that lasts as long as the permit's boot, also if the permit's file system is rolled back in place.
+func getUsedPermitPath(permitID string) string {
+	return filepath.Join(memoryDirectory, "checkoutdb-used-permit-"+filepath.Base(permitID))
 }
 
 // AuthorizeBootstrap writes the permit and the record of a cluster that has never served.
@@ -116,7 +128,13 @@ func (c *Config) AuthorizeBootstrap() error {
 
 // SaveBootstrapRecord replaces the record atomically and durably. Any state after BootstrapNew first consumes the permit.
 func (c *Config) SaveBootstrapRecord(record BootstrapRecord) error {
+	if record.State == BootstrapFinished {
+		record.IsBeforeOrderGroups = false // Earlier releases do not know it.
+	}
 	if record.State != BootstrapNew {
+		if record.PermitID != "" {
+			_ = os.WriteFile(getUsedPermitPath(record.PermitID), nil, publicFileMode) // A machine without that directory relies on the removal.
+		}
 		if err := removeFile(c.GetPermitPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -43,3 +43,15 @@ func TestPermitOfEarlierBootAuthorizesNothing(t *testing.T) {
 		t.Errorf("the permit has outlasted its boot, with the error %v", err)
 	}
 }
+
+// The bootstrap runs in another directory, so the first one stays as a rollback in place would leave it.
+func TestUsedPermitOnRolledBackFileSystemAuthorizesNothing(t *testing.T) {
+	defer func(original string) { memoryDirectory = original }(memoryDirectory)
+	memoryDirectory = t.TempDir()
+	c, record := createPermit(t)
+	started := record
+	started.State = BootstrapStarted
+	if err := (&Config{Directory: t.TempDir()}).SaveBootstrapRecord(started); err != nil || c.HasPermit(record) {
+		t.Errorf("the permit has outlasted its use, with the error %v", err)
+	}
+}

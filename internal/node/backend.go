@@ -45,6 +45,9 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 
 func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), DiskID: n.diskID, Groups: []control.GroupStatus{}}
+	if n.diskID != "" {
+		status.StartID = startID
+	}
 	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
 	for _, replica := range n.engine.ListReplicas() {
 		group := replica.GetStatus(time.Now())

@@ -22,6 +22,9 @@ import (
 // that a repeated bootstrap cannot create groups on disks that have replaced the original ones.
 const diskIDFileName = "disk-id"
 
+// startID is control.Status.StartID.
+var startID = rand.Text()
+
 // loadDiskID sets n.diskID if a group is empty, unless this node has served from another disk. Then the cluster is not new.
 func (n *node) loadDiskID(storedLogs map[layout.GroupID]raftlog.GroupLog) error {
 	if hasServed, err := n.marks.HasRevokedMark(); err != nil || hasServed {

@@ -21,6 +21,8 @@ type Status struct {
 	// DiskID identifies a data directory that had an empty replica at the node's start. It is empty if the node's
 	// high-water mark shows that it has served from another one.
 	DiskID string `json:"disk_id,omitempty"`
+	// StartID accompanies DiskID, and differs at each start. It tells a disk from an earlier image of it.
+	StartID string `json:"start_id,omitempty"`
 	// Problems holds all problems of the node, including those in Groups.
 	Problems []Problem `json:"problems,omitempty"`
 }

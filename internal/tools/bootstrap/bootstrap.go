@@ -2,6 +2,7 @@
 //
 // It records the IDs of the empty disks before it creates anything, and nodes refuse a request for another disk. So it
 // can be interrupted and repeated at any step, and never takes the replacements of lost disks for a new cluster.
+// An image of a disk has its ID, so the payment groups come first: they serve nothing alone, and tell the disks from such images.
 package bootstrap
 
 import (
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -127,25 +130,26 @@ func (r *runner) recordDisks(ctx context.Context) error {
 	for _, node := range disks.listEmptyNodes() {
 		r.record.DiskIDs[node.Name] = disks.statuses[node.ID].DiskID
 	}
-	if err := r.checkAuthorization(); err != nil {
+	if err := r.checkAuthorization(disks); err != nil {
 		return refusal{err}
 	}
+	r.record.IsBeforeOrderGroups = true
 	return r.saveState(config.BootstrapStarted)
 }
 
 // checkAuthorization takes the operator's word in a copy of the directory, which cannot know whether another one has been used.
-// The code is of these disks alone, so automation that repeats the command cannot confirm their replacements.
-func (r *runner) checkAuthorization() error {
+// The code is of these disks and processes alone, so automation that repeats the command cannot confirm replacements or images.
+func (r *runner) checkAuthorization(disks *clusterDisks) error {
 	if err := unix.Access(r.client.Config.Directory, unix.W_OK); err != nil {
 		return fmt.Errorf("cannot record the bootstrap in %s: %w", r.client.Config.Directory, err)
 	}
-	code := fmt.Sprintf("%012x", xxh3.HashString(fmt.Sprint(r.record.DiskIDs))>>16) // fmt sorts the keys.
+	code := fmt.Sprintf("%012x", xxh3.HashString(fmt.Sprint(r.record.DiskIDs, disks.listStartIDs()))>>16) // fmt sorts the keys.
 	if r.ConfirmedDisks == code || r.ConfirmedDisks == "" && r.client.Config.HasPermit(r.record) {
 		return nil
 	}
 	cause := r.client.Config.GetPermitPath() + " is missing, changed, a copy or from before a reboot"
 	if r.ConfirmedDisks != "" {
-		cause = fmt.Sprintf("the code %q is not that of the nodes' disks", r.ConfirmedDisks)
+		cause = fmt.Sprintf("the code %q is not that of the nodes' disks, or is from before a node's restart", r.ConfirmedDisks)
 	}
 	return fmt.Errorf("refusing to create groups: %s, so the cluster may have been bootstrapped on other disks. If this cluster has never "+
 		"served, delete any permit in the directory that init wrote, and run bootstrap or restore with --confirm-disks %s", cause, code)
@@ -160,6 +164,22 @@ func (r *runner) createGroups(ctx context.Context) error {
 	emptyNodes := disks.listEmptyNodes()
 	if len(emptyNodes) == 0 && disks.unreachableErr == nil {
 		return r.saveState(config.BootstrapFinished)
+	}
+	if r.record.IsBeforeOrderGroups && disks.hasCreatedMajorities(disks.config.Layout.ListGroups(layout.Payment)) {
+		r.record.IsBeforeOrderGroups = false
+		if err := r.saveState(config.BootstrapStarted); err != nil {
+			return err
+		}
+	}
+	switch {
+	case r.record.IsBeforeOrderGroups:
+		emptyNodes = slices.DeleteFunc(emptyNodes, func(node config.Node) bool { return !disks.hostsPaymentGroup(node.ID) })
+	case disks.hasCreatedReplica():
+	case disks.unreachableErr != nil:
+		return disks.unreachableErr
+	default:
+		return refusal{fmt.Errorf("refusing to create groups: the cluster may have served according to %s, but its nodes have images of their disks from "+
+			"before the bootstrap. %s", r.client.Config.GetBootstrapPath(), lostDisksRemedy)}
 	}
 	return errors.Join(disks.unreachableErr, operator.RunInParallel(emptyNodes, func(node config.Node) error {
 		if disks.isRecorded(node.ID, r.record) {
@@ -178,7 +198,7 @@ func (r *runner) checkGroupsExist(ctx context.Context) error {
 	if err := disks.checkLostGroups(r.record); err != nil {
 		return refusal{err}
 	}
-	if disks.hasCreatedMajorities() {
+	if disks.hasCreatedMajorities(disks.config.Layout.ListActiveGroups()) {
 		return nil
 	}
 	return disks.unreachableErr

@@ -14,7 +14,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
-const quorumSize = layout.ReplicaCount/2 + 1
+const (
+	quorumSize      = layout.ReplicaCount/2 + 1
+	lostDisksRemedy = "Start the nodes on their original disks, or run init for a new cluster and restore a backup into it"
+)
 
 // clusterDisks is what the nodes with replicas have reported in one round.
 type clusterDisks struct {
@@ -82,8 +85,26 @@ func (d *clusterDisks) hasCreatedGroup() bool {
 	})
 }
 
-func (d *clusterDisks) hasCreatedMajorities() bool {
-	return !slices.ContainsFunc(d.config.Layout.ListActiveGroups(), func(group *layout.Group) bool {
+func (d *clusterDisks) hasCreatedReplica() bool {
+	return slices.ContainsFunc(d.config.Layout.ListActiveGroups(), func(group *layout.Group) bool {
+		created, _ := d.listMembers(group)
+		return len(created) > 0
+	})
+}
+
+func (d *clusterDisks) hostsPaymentGroup(node layout.NodeID) bool {
+	return slices.ContainsFunc(d.config.Layout.ListHostedGroups(node), func(group *layout.Group) bool { return group.Kind == layout.Payment })
+}
+
+func (d *clusterDisks) listStartIDs() (ids []string) {
+	for _, status := range d.statuses {
+		ids = append(ids, status.StartID)
+	}
+	return ids
+}
+
+func (d *clusterDisks) hasCreatedMajorities(groups []*layout.Group) bool {
+	return !slices.ContainsFunc(groups, func(group *layout.Group) bool {
 		created, _ := d.listMembers(group)
 		return len(created) < quorumSize
 	})
@@ -106,8 +127,7 @@ func (d *clusterDisks) checkLostGroups(record config.BootstrapRecord) error {
 			}
 		}
 		if len(names) >= quorumSize {
-			return fmt.Errorf("refusing to create group %s on the empty disks of %s: %s. Start the nodes on their original disks, "+
-				"or run init for a new cluster and restore a backup into it", group.Name, strings.Join(names, ", "), d.describeRecord(record))
+			return fmt.Errorf("refusing to create group %s on the empty disks of %s: %s. %s", group.Name, strings.Join(names, ", "), d.describeRecord(record), lostDisksRemedy)
 		}
 	}
 	return nil
