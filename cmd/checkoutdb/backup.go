@@ -73,18 +73,20 @@ type restoreCommand struct {
 	maintenanceFlags
 	backupDirectoryFlag
 	confirmDisksFlag
-	Point  string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
-	Retire string `placeholder:"OLD_DIR" help:"Configuration directory of the backup's cluster, if that still runs. It must have had no write since the backup, and ends for good before the new one serves."`
+	Point       string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
+	Independent bool   `xor:"source" help:"Restore although the backup's cluster still runs with the same storefront token. No client may reach both."`
+	Retire      string `xor:"source" placeholder:"OLD_DIR" help:"Configuration directory of the backup's cluster, if that still runs. It must have had no write since the backup, and ends for good before the new one serves."`
 }
 
 func (*restoreCommand) Help() string {
 	return "Start the new cluster's nodes, and run this command in place of bootstrap; a bootstrapped cluster must be empty. " +
 		"It serves nothing until the restore ends. After an interruption, run the same command again.\n\n" +
-		"To move a running cluster, run stop-writes and backup there, and then restore with --retire."
+		"To move a running cluster, run stop-writes and backup there, and then restore with --retire. " +
+		"Without that or --independent, the command refuses while the backup's cluster runs with the same storefront token."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	options := backup.RestoreOptions{Path: c.From, PointID: c.Point, ConfirmedDisks: c.ConfirmDisks, OnWait: printWaitCause}
+	options := backup.RestoreOptions{Path: c.From, PointID: c.Point, IsIndependent: c.Independent, ConfirmedDisks: c.ConfirmDisks, OnWait: printWaitCause}
 	if c.Retire != "" {
 		var err error
 		if options.Predecessor, err = backup.OpenCluster(c.Retire); err != nil {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -53,6 +56,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 
 func (c *Cluster) addPoint(ctx context.Context, d *backupfile.Directory, progress *Progress) (*Summary, error) {
 	b := &backupRun{Cluster: c, directory: d, progress: progress, manifest: &backupfile.Manifest{ClusterID: fmt.Sprint(c.config.ClusterID)}}
+	b.recordSource()
 	for _, step := range []func(context.Context) error{
 		b.planParts, b.copyMutableParts, b.findIncludedPoints, b.copyAppendOnlyParts, b.recordPositions, b.recheckClusterVersion,
 	} {
@@ -132,12 +136,36 @@ func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
 		if err := b.startBarrier(ctx); err != nil {
 			return err
 		}
+		stopRenewals := b.startLeaseRenewals(ctx)
 		err = runConcurrently(ctx, b.listParts(false), b.copyMutablePart)
+		stopRenewals()
 		if !hasStatusCode(err, isGone) {
 			return err
 		}
 	}
-	return fmt.Errorf("the backup's point was lost %d times, to restarting nodes, another backup, or too many changed accounts", maxBarrierCount)
+	return fmt.Errorf("the backup's point was lost %d times, to restarting nodes, leader changes or another backup", maxBarrierCount)
+}
+
+// startLeaseRenewals makes the participants keep their old rows, also those that wait for their turn.
+func (b *backupRun) startLeaseRenewals(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	for _, group := range b.listGroups(layout.Inventory, layout.Payment) {
+		renewals.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(commit.BackupLeaseDuration / 4):
+					_, _ = b.maintain(ctx, group, schema.Maintenance{Action: schema.GetState, Number: b.epoch}) // The export reports a failure.
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		renewals.Wait()
+	}
 }
 
 func (b *backupRun) copyMutablePart(ctx context.Context, p *backupfile.Part) error {

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
@@ -175,5 +176,38 @@ func TestInterruptedBackupEndsPauseBesideSilentMember(t *testing.T) {
 		if duration, _ := measurePause(ctx, group, "12345"); group.endCount == 0 || duration >= group.pauseTimeout {
 			t.Errorf("got %d EndPause requests after %v, expected one before the timeout of %v", group.endCount, duration, group.pauseTimeout)
 		}
+	})
+}
+
+func TestSlowExportRenewsLeaseOfParticipant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		renewedAt, maxInterval := time.Now(), time.Duration(0)
+		payment := &slowMemberGroup{onAction: func(schema.Action) {
+			renewedAt, maxInterval = time.Now(), max(maxInterval, time.Since(renewedAt))
+		}}
+		b := &backupRun{Cluster: newRestoreRun(new(slowMemberGroup), payment).Cluster}
+		stop := b.startLeaseRenewals(t.Context())
+		time.Sleep(time.Hour)
+		stop()
+		if maxInterval = max(maxInterval, time.Since(renewedAt)); maxInterval > commit.BackupLeaseDuration/2 {
+			t.Errorf("the lease had no renewal for %v, expected at most %v", maxInterval, commit.BackupLeaseDuration/2)
+		}
+	})
+}
+
+// A node needs that long if one group is slow. With a shorter timeout, no pause would complete.
+func TestSlowGroupExtendsPauseBeyondRequestTimeoutAsExpected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeTimeout = 5 * time.Second
+		group := &slowMemberGroup{nodeDuration: 6 * time.Second}
+		group.onAction = func(schema.Action) {
+			if group.pauseTimeout <= group.nodeDuration {
+				group.state.CompletedPauseID = 0
+			}
+		}
+		if _, err := measurePause(t.Context(), group, "12345"); err != nil {
+			t.Fatal(err)
+		}
+		knownissue.ExpectFailure(t, knownissue.Deterministic, group.pauseTimeout > writeTimeout, "the writes of all groups can wait for %v", group.pauseTimeout)
 	})
 }

@@ -18,6 +18,8 @@ type RestoreOptions struct {
 	Path, PointID string
 	// Predecessor, unless it is nil, is the cluster that the point is of. It is retired before the new one serves.
 	Predecessor *Cluster
+	// IsIndependent lets the new cluster serve although the point's cluster runs and is no Predecessor.
+	IsIndependent bool
 	// ConfirmedDisks is that of bootstrap.Options.
 	ConfirmedDisks string
 	// OnWait, unless it is nil, receives the cause of a long wait for the new cluster's nodes.
@@ -31,6 +33,8 @@ type restoreRun struct {
 	directory *backupfile.Directory
 	progress  *Progress
 	manifest  *backupfile.Manifest
+	// sourceAddresses are where the point's cluster must not run. It is empty unless both clusters have a storefront token in common.
+	sourceAddresses []string
 	// backupID identifies the manifest's content to the groups.
 	backupID uint64
 	// states has, by group ID, the state on which the next change of a mode is conditional.
@@ -67,6 +71,10 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 		if err := r.checkPredecessor(ctx); err != nil {
 			return nil, err
 		}
+	} else if !r.IsIndependent && m.ClusterID != c.config.ClusterID {
+		if r.sourceAddresses, err = r.listSourceAddresses(); err != nil {
+			return nil, err
+		}
 	}
 	creation := bootstrap.Options{IsForRestore: true, PredecessorID: r.getPredecessorID(), ConfirmedDisks: options.ConfirmedDisks, OnWait: options.OnWait}
 	if err := bootstrap.Run(ctx, c.client, creation); err != nil {
@@ -81,7 +89,7 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 }
 
 func (r *restoreRun) runSteps(ctx context.Context) error {
-	steps := []func(context.Context) error{r.reserveGroups, r.bindPredecessor, r.startGroups, r.loadGroups, r.retirePredecessor, r.finishGroups}
+	steps := []func(context.Context) error{r.reserveGroups, r.bindPredecessor, r.startGroups, r.loadGroups, r.checkSourceStopped, r.retirePredecessor, r.finishGroups}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -108,6 +116,9 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 			return err
 		}
 		isStarted = isStarted || state.Mode == schema.Restoring
+	}
+	if err := r.checkSourceStopped(ctx); err != nil {
+		return err
 	}
 	groups := slices.DeleteFunc(r.listAllGroups(), func(group *layout.Group) bool { return isStarted && initial[group.ID].BackupID == r.backupID })
 	// This first check spares a cluster that was named by mistake any interruption.

@@ -41,6 +41,10 @@ type Manifest struct {
 	// Groups is indexed by layout.GroupID. It is empty unless the point was copied from a running cluster.
 	Groups []GroupPosition `json:"groups,omitempty"`
 	Parts  []*Part         `json:"parts"`
+	// APIAddresses are those of the cluster's nodes, and StorefrontHashes the salted hashes of its storefront tokens.
+	// Both need version.Second.
+	APIAddresses     []string `json:"api_addresses,omitempty"`
+	StorefrontHashes []string `json:"storefront_hashes,omitempty"`
 	// Dump is set if the point has one node's groups for salvage, and so is neither complete nor consistent.
 	Dump json.RawMessage `json:"dump,omitempty"`
 	// Version is the format version of the file.
