@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // Two leaders of term 3 have an entry at index 4: one its first, after a command, and the other a fence.
@@ -82,4 +83,17 @@ func TestFollowerComparesRepeatedTermOfEarlierRelease(t *testing.T) {
 			t.Errorf("%s: the follower's log ends at %v, and IsDiverged is %t", name, follower.log.getLast(), follower.replica.IsDiverged())
 		}
 	}
+}
+
+// The follower cannot ask for the start of the leader's own term, which that leader may have compacted.
+func TestSecondLeaderOfEarlierReleaseSkipsCommittedEntryAsExpected(t *testing.T) {
+	shared := raftlog.Position{Term: 3, Index: 4}
+	committed := append(appendCommands(commonEntries, 1), raftlog.Entry{Index: 4, Term: 3}, raftlog.Entry{Index: 5, Term: 3, Data: encodeHistoryEntry(1, 2)})
+	abandoned := append(slices.Clone(commonEntries), raftlog.Entry{Index: 3, Term: 3}, raftlog.Entry{Index: 4, Term: 3, Data: encodeHistoryEntry(1, 1)})
+	leader, follower := startMember(t, 0, state.Checkpoint{}, newStoredLog(committed, 0, 2)), startMember(t, 1, state.Checkpoint{}, newStoredLog(abandoned, 0, 2))
+	m := &pb.Message{Type: pb.MsgApp.Enum(), Term: &shared.Term, LogTerm: &shared.Term, Index: &shared.Index, Entries: leader.log.entries[shared.Index:]}
+	leader.sendPayload(1, leader.encodeWithHistory(m))
+	leader.deliverMessages(follower)
+	isSkipped := follower.log.getLast() == leader.log.getLast() && len(follower.log.entries[2].Data) == 0
+	knownissue.ExpectFailure(t, knownissue.Deterministic, isSkipped, "the follower continues the leader's log without the command at index 3")
 }

@@ -136,6 +136,20 @@ func TestEarlierDepositThatOrderGroupLostIsRefused(t *testing.T) {
 	}
 }
 
+// Two histories that differ only in the key leave the same sources, so no result can replay it.
+func TestAcceptedDepositOfEarlierReleaseHasNoKeyAsExpected(t *testing.T) {
+	var results []*result
+	for _, key := range []string{"lost", "other"} {
+		h := newShop()
+		orders := h.dumpKinds(t, nil, layout.Order, layout.Inventory)
+		h.transfer(schema.Deposit, "alice", key, 7).isLegacy = true
+		results = append(results, requireSalvage(t, orders, h.dumpKinds(t, nil, layout.Payment)))
+	}
+	results[0].requireQuantities(t, 100, 57)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, results[0].manifest.ComputeContentID() == results[1].manifest.ComputeContentID(),
+		"the balance has the deposit, but the result lacks its key")
+}
+
 // The order group lost a withdrawal, which the second release accepted. That looks like the payment group's loss of the deposit.
 func TestTransferIsNotRepeatedByItsRowTotalWithoutConsent(t *testing.T) {
 	h := newShop()

@@ -9,5 +9,13 @@ copies then counts as a reboot. A separate location per directory was rejected: 
 update those marks, and the next `dev` would flag the intact disk.
 
 **Not changed.** `checkoutdb node` cannot tell a return to the real volume from a rollback, once the node has served from another one. It needs a reboot.
+That is U39, which `TestOriginalDisksStayRefusedAfterStartOfTheirCopyAsExpected` shows. It stays for these reasons:
+
+| Option | Why not |
+|---|---|
+| Accept the earlier volume | A node that has moved to a copy for good, and gets its former volume by mistake, has the same disks and marks. It would lose acknowledged writes. |
+| End the refusal at the next reboot | That is [N124](proven-rollback-cleared-itself.md). |
+| Accept it if no client has written to the copy | Not built. A mark is a position of the shared log, which heartbeats advance, and a follower acknowledges entries without decoding them. It would not help once a test has written anything. |
+| A command that accepts five old disks | `salvage` does that, into a new cluster. |
 
 **Test.** `TestDevOnCopyOfDirectoryLeavesOriginalUsable`.

@@ -27,6 +27,7 @@ Two more ways around the comparison were found by reading:
 The rejection remains for the entries of earlier releases. For N162, a follower accepts an append that it has rejected 256 times in a row: only a leader that keeps an earlier acknowledgement repeats it that often.
 
 **Limit.** Entries that are already stored cannot be told apart. If both leaders of a repeated term ran an earlier release, the rejection's exceptions remain, and so would a leader that sends 256 probes before any rejection reaches it.
+`TestSecondLeaderOfEarlierReleaseSkipsCommittedEntryAsExpected` shows the first of them. That leader's append has the same bytes whether or not the follower has its earlier entries, and no follower can make it resend a compacted start.
 
 **Cost.** None in messages or formats. An election logs one entry fewer. A disk whose only difference is the uncommitted first entry of a repeated term now stays out until it is erased.
 

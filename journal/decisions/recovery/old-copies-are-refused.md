@@ -31,6 +31,9 @@ A later attempt let the others ignore a known loss on a disk that they and a quo
 It was dropped, because a latest disk contradicts the old history only if it has *stored* a commit after the fork. In 1 of 18 runs of `TestLatestDisksThatReturnOneAtATimeKeepTheirWrites`, fewer than three had, so the
 wait stayed, and rightly: the old history would overwrite such a disk. The issue would have remained, and the runbook's procedure would have served at an unpredictable step.
 
+A third option was judged on paper: an unmarked disk that has seen three marked ones, and has no longer log, would count as old too, so the group would keep waiting. But an intact, lagging member looks the same.
+With three old disks and two such members, the return of one latest disk would no longer suffice, although the fault model says so.
+
 **Stored logs.** A disk on which the previous release had verified such a copy, without its peers' confirmation, opens as rolled back.
 
 **A proven loss.** One that a peer had proven used to end when the other database returned to the same copy later. A permanent verdict was rejected here,

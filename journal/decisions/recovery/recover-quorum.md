@@ -85,6 +85,10 @@ during the return, nobody knew. Log format 5 therefore stores the superseded epo
 | When the leader does not have it | The leader may never have known the decision. |
 | **When a trailer says that the member's recovery with that epoch has got a target** | Chosen. The member sets its bit and the leader relays it, for one byte per message. |
 
+**The wait cannot end (`unstored-epoch`).** Let A and B return, F be full, and C and D be the others. Suppose that the group acknowledges a write while F's log lacks the return. All reboot, C and D onto copies from between the command
+and the return, which the fault model allows, and A and B stay down. C, D and F then have exactly the disks of a group that has given up A and B, and that group must serve without them, and so without the write.
+Only a third log with the return prevents that, and F has the only other one.
+
 ## Repeats
 
 The first version refused a repeat once a named replacement had caught up, because it then ran with an intact log. A process now
