@@ -12,7 +12,7 @@ func TestRestoreBesideRunningSourceWithSameTokenNeedsFlag(t *testing.T) {
 	source, target := startMove(t)
 	directory := t.TempDir()
 	takeBackup(source, directory)
-	source.RequireNoError(source.Kill(source.ListNodes()[1:]...)) // The others may return.
+	source.RequireNoError(source.Kill(source.ListNodes()[5:]...)) // It serves nothing, but they may return.
 	requireCommandError(t, target, "--independent", "restore", "--from", directory)
 	target.RequireCommand("restore", "--from", directory, "--independent")
 	requireDepositResult(t, target, "key", "created_at")
