@@ -4,17 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"time"
 
-	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
-
-// auditRestartDelay lets all nodes learn of a cutover.
-const maxAuditRestartCount, auditRestartDelay = 1000, time.Second
 
 var errMismatches = errors.New("the audit found mismatches")
 
@@ -29,17 +23,17 @@ func (*auditCommand) Help() string {
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
-	err := c.runAudit(ctx)
-	if c.Flags.excludeRefusingNodes(ctx, err) {
-		err = c.runAudit(ctx)
+	runAudit := func() error {
+		err := c.runAudit(ctx)
+		if c.Flags.excludeRefusingNodes(ctx, err) {
+			err = c.runAudit(ctx)
+		}
+		return err
 	}
-	// The shards of one audit must have the same groups.
-	for i := 0; i < maxAuditRestartCount && errors.Is(err, client.CursorInvalidated) && c.Shard.Count == 0; i++ {
-		fmt.Fprintln(os.Stderr, "A resize has replaced a group, so the audit starts again.")
-		time.Sleep(auditRestartDelay)
-		err = c.runAudit(ctx)
+	if c.Shard.Count > 0 { // The shards of one audit must have the same groups.
+		return runAudit()
 	}
-	return err
+	return audit.RestartAtCutovers(runAudit)
 }
 
 func (c *auditCommand) runAudit(ctx context.Context) error {

@@ -60,6 +60,10 @@ func (e *Expectation) Merge(other *Expectation) {
 
 // RunAudit sets r.Audit: the general audit, plus a comparison with the run's answers and initial values.
 func (r *Result) RunAudit(ctx context.Context, target client.Config) error {
+	return audit.RestartAtCutovers(func() error { return r.runAuditOnce(ctx, target) })
+}
+
+func (r *Result) runAuditOnce(ctx context.Context, target client.Config) error {
 	c, err := client.New(target)
 	if err != nil {
 		return err
