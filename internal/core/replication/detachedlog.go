@@ -20,6 +20,8 @@ import (
 // state, so its source need not lead.
 type detachedLog struct {
 	stored raftlog.GroupLog
+	// byteCount is the size of its entries.
+	byteCount int
 	// minCheckpointIndex is the index of the oldest checkpoint that closes the gap.
 	minCheckpointIndex uint64
 	// baseHistoryID is the history ID as of stored.BaseIndex, if that entry is committed.
@@ -49,6 +51,9 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.state = recovery.Detached
 	g.detached = detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
 	g.detached.chain = buildDetachedChain(stored, g.detached.baseHistoryID)
+	for _, entry := range stored.Entries {
+		g.detached.byteCount += len(entry.Data) + entryOverheadBytes
+	}
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.State.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // The shared log releases its segments in order, so a group whose checkpoint does not advance would keep all later
@@ -27,19 +28,40 @@ type logPin struct {
 
 func (g *raftGroup) tickLogPin() {
 	h, l, pin := g.host, &g.log, &g.logPin
-	if l.getLast().Index <= l.checkpoint.Index || l.checkpoint.Index != pin.checkpointIndex {
+	// A replica that stays out of its group may not have released the entries before its checkpoint either.
+	isOut := g.state == recovery.Detached || g.replica.isDiverged.Load()
+	if l.getLast().Index <= l.checkpoint.Index && !isOut || l.checkpoint.Index != pin.checkpointIndex {
 		*pin = logPin{l.checkpoint.Index, h.tickCount, h.appendedBytes}
 		return
 	}
-	pinnedBytes := l.countBytes(l.checkpoint.Index, l.getLast().Index)
+	pinnedBytes := g.detached.byteCount + l.countBytes(l.checkpoint.Index, max(l.getLast().Index, l.checkpoint.Index))
 	switch {
 	case time.Duration(h.tickCount-pin.startTick)*TickInterval < g.replica.CheckpointInterval*3/2:
 	case h.appendedBytes-pin.appendedBytes < max(rewriteFactor*pinnedBytes, g.replica.CheckpointLogBytes/2):
 	case pinnedBytes > maxRewriteBytes || h.syncedSequence < h.rewriteSequence:
-	// The earlier records of these may be the last copy of another history's entries.
-	case g.state == recovery.Detached || g.replica.isDiverged.Load() || g.hasOtherEntryAtCheckpoint():
+	// The log's first entry is not in memory, and may be all that shows another history than the store's.
+	case g.state != recovery.Detached && g.hasOtherEntryAtCheckpoint():
 	default:
-		g.rewriteLog()
+		if g.state == recovery.Detached {
+			g.rewriteDetachedLog()
+		} else {
+			g.rewriteLog()
+		}
 		pin.appendedBytes, h.rewriteSequence = h.appendedBytes, h.sentSequence+1
 	}
+}
+
+// rewriteDetachedLog stores the log again exactly as it was found. The files of an unverified one can also have the last copy
+// of the entries before a gap, so they are saved first.
+func (g *raftGroup) rewriteDetachedLog() {
+	d := &g.detached
+	savesFiles := !g.log.state.IsVerified && !d.isSaved
+	if savesFiles {
+		d.isSaved = true
+		g.logger.Warn(savedFilesMessage)
+	}
+	g.saveSequence = g.host.sentSequence + 1
+	g.host.records = append(g.host.records, raftlog.Record{
+		Group: g.ID, IsReset: true, ResetIndex: d.stored.BaseIndex, Entries: d.stored.Entries, State: g.log.state, SavesFiles: savesFiles,
+	})
 }

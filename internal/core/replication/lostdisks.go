@@ -50,11 +50,13 @@ func (g *raftGroup) giveUpOwnDisk() {
 	}
 }
 
+const savedFilesMessage = "saving the log's files as *.given-up-*; delete those copies when their writes are no longer needed"
+
 // saveLogFiles precedes the removal of a detached log, which may have the last copy of acknowledged entries.
 func (g *raftGroup) saveLogFiles() {
 	if d := &g.detached; len(d.stored.Entries) > 0 && !d.isSaved {
 		d.isSaved, g.saveSequence = true, g.host.sentSequence+1
-		g.logger.Warn("saving the log's files as *.given-up-*; delete those copies when their writes are no longer needed")
+		g.logger.Warn(savedFilesMessage)
 		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, State: g.log.state, SavesFiles: true})
 	}
 }

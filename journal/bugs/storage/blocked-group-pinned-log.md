@@ -15,5 +15,13 @@ It does so after the node has appended 32 MiB and four times their size, one gro
 
 **Cost.** An addition per entry. A stalled group adds at most a quarter to the log's writes. No change of format.
 
-**Open.** A detached or diverged replica is not rewritten: its earlier records can be the last copy of entries before a gap, or of another history, and a reset releases them.
-Neither is a group with over 256 MiB after its checkpoint, since a rewrite is one frame. No fix was attempted. `TestDetachedLogKeepsSegmentsAsExpected` shows the first.
+**Second fix.** At first a detached or diverged replica was not rewritten, because a reset releases its earlier records.
+
+- A detached log is stored again exactly as the start found it, so the next start finds the same. After a gap, the files also have entries that no start returns. An unverified log therefore first saves its files, once per process.
+  The first version asked for a damage flag instead, but a gap between segments sets none. Saving always was rejected: a long transfer to a busy node would copy its whole log.
+- A diverged log that continues its store is rewritten like any other. It also does so without later entries, because only a running Raft node repeats the release of the earlier ones.
+
+`TestDetachedLogDoesNotKeepLogSegments` was an expected failure. `TestDetachedLogIsRewrittenUnchanged` and `TestDivergedLogIsRewrittenIfItContinuesItsStore` check the records.
+
+**Open.** A log with another entry than its store at the checkpoint is not rewritten. Each start keeps only the position of the first stored entry, so repeated rewrites would drop the entry that shows the difference.
+Neither is a group with over 256 MiB after its checkpoint, since a rewrite is one frame. `TestLogOfAnotherHistoryThanItsStoreKeepsSegmentsAsExpected` shows the first.

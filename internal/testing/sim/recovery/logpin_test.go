@@ -9,7 +9,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -56,7 +55,7 @@ func TestBlockedGroupDoesNotKeepLogSegments(t *testing.T) {
 	})
 }
 
-func TestDetachedLogKeepsSegmentsAsExpected(t *testing.T) {
+func TestDetachedLogDoesNotKeepLogSegments(t *testing.T) {
 	runWithUnsavedOrder(t, func(s *sim.Scenario, group layout.GroupID) {
 		detached := s.ListFollowers(group)[0]
 		for _, n := range s.ListMembers(group) {
@@ -68,7 +67,12 @@ func TestDetachedLogKeepsSegmentsAsExpected(t *testing.T) {
 		detached.StartProcess()
 		count := countLogFilesAfterCatalogWrites(s, group)
 		sim.RequireEqual("whether the replica waits for a checkpoint", detached.IsWaitingFor(group, recovery.Checkpoint), true)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, count > maxLogFileCount, "a log has %d files", count)
+		if count > maxLogFileCount {
+			sim.Failf("a log has %d files, expected at most %d", count, maxLogFileCount)
+		}
+		s.RestartNodes(false, detached)
+		s.RunFor(time.Second)
+		sim.RequireEqual("whether the rewritten log waits for a checkpoint", detached.IsWaitingFor(group, recovery.Checkpoint), true)
 		s.Network.Intercept = nil
 		s.RunUntil("the end of the recovery", func() bool { return !detached.IsRecovering() })
 	})
