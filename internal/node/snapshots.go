@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -83,10 +84,21 @@ func (s *hostedStore) deliverSnapshot(event replication.SnapshotReceived) {
 // so it is as good as the leader's.
 func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.SnapshotReceived) error {
 	var errs []error
-	for _, openStream := range s.listSources(ctx, pullSnapshot) {
+	kind, leaderHistoryID := pullSnapshot, uint64(0)
+	if replica := s.getReplica(); event.LeaderTerm != 0 && replica.CanRequestPoints() {
+		if leaderHistoryID = replica.GetCommittedHistoryID(event.From); leaderHistoryID != 0 {
+			kind = pullLeadersSnapshot
+		}
+	}
+	for _, openStream := range s.listSources(ctx, kind) {
 		stream, err := openStream()
 		if err == nil {
-			event.Snapshot, err = s.transferSlot.runTransfer(pullSnapshot, event.LeaderTerm, stream, s.ReadSnapshot)
+			if kind == pullLeadersSnapshot {
+				err = binary.Write(stream, binary.LittleEndian, leaderHistoryID)
+			}
+			if err == nil {
+				event.Snapshot, err = s.transferSlot.runTransfer(pullSnapshot, event.LeaderTerm, stream, s.ReadSnapshot)
+			}
 			_ = stream.Close() // The snapshot marks its own end.
 		}
 		if err == nil {

@@ -20,6 +20,8 @@ const (
 	pushSnapshot streamKind = iota + 1
 	pullSnapshot
 	pullRows
+	// pullLeadersSnapshot is pullSnapshot with a history ID after the header, for Replica.CheckAppliedHistoryID. It needs cluster version 2.
+	pullLeadersSnapshot
 )
 
 // streamHeader starts a stream between two stores of a group.
@@ -90,6 +92,15 @@ func (s *hostedStore) servePull(from layout.NodeID, header streamHeader, stream 
 	if err := s.checkMember(from, header.Kind); err != nil {
 		return err
 	}
+	if header.Kind == pullLeadersSnapshot {
+		var leaderHistoryID uint64
+		if err := binary.Read(stream, binary.LittleEndian, &leaderHistoryID); err != nil {
+			return err
+		}
+		if err := s.getReplica().CheckAppliedHistoryID(leaderHistoryID); err != nil {
+			return err
+		}
+	}
 	index, term := s.GetDurablePosition()
 	switch {
 	case s.getReplica().IsDiverged():
@@ -98,7 +109,7 @@ func (s *hostedStore) servePull(from layout.NodeID, header streamHeader, stream 
 		return fmt.Errorf("%w: term %d, while the group is in term %d", store.ErrCheckpointTooOld, term, header.Term)
 	case header.Kind == pullRows:
 		return s.ServeRepair(stream)
-	case header.Kind != pullSnapshot:
+	case header.Kind != pullSnapshot && header.Kind != pullLeadersSnapshot:
 		return fmt.Errorf("unknown stream kind %d", header.Kind)
 	case index <= header.AppliedIndex:
 		return fmt.Errorf("%w: index %d, expected more than %d", store.ErrCheckpointTooOld, index, header.AppliedIndex)

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,8 @@ type logHistory struct {
 	isDetached bool
 	// agreeingMembers are those that pass CheckMember.
 	agreeingMembers layout.MemberSet
+	// committedIDs has each member's committed history ID as of its last message, or 0.
+	committedIDs [layout.ReplicaCount]uint64
 	// See unapplied.go.
 	unappliedEntries []*pb.Entry
 }
@@ -41,6 +44,7 @@ func (h *logHistory) update(g *raftGroup) {
 		if (g.peers[member].disk.isCompared || g.leaderID != raft.None) && !g.hasConflict(member) {
 			h.agreeingMembers |= 1 << member
 		}
+		h.committedIDs[member] = g.peers[member].disk.committed.ID
 	}
 	if h.chain = h.chain[:0]; h.isDetached {
 		h.chain = append(h.chain, g.detached.chain...)
@@ -101,6 +105,22 @@ func (r *Replica) CheckMember(node layout.NodeID) error {
 	defer r.statusMutex.Unlock()
 	if !r.logHistory.agreeingMembers.Contains(r.Group.FindMember(node)) {
 		return errors.New("the two members have different histories, or have not compared them yet")
+	}
+	return nil
+}
+
+// GetCommittedHistoryID returns the last ID that node has reported, or 0. Any goroutine may call it.
+func (r *Replica) GetCommittedHistoryID(node layout.NodeID) uint64 {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	return r.logHistory.committedIDs[r.Group.FindMember(node)]
+}
+
+// CheckAppliedHistoryID takes that result of a member that wants this replica's snapshot instead of its leader's. A short log is a
+// prefix of every history, so CheckMember cannot tell a given-up disk from a follower of that leader. Any goroutine may call it.
+func (r *Replica) CheckAppliedHistoryID(leaderHistoryID uint64) error {
+	if !slices.ContainsFunc(r.getChain(), func(point HistoryPoint) bool { return point.ID == leaderHistoryID }) {
+		return fmt.Errorf("this replica has not applied the leadership %x, which the requester's leader has committed", leaderHistoryID)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/model/version"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // appendLeadership returns entries with those of a leader that logs id and count commands.
@@ -92,8 +91,8 @@ func TestMembersWithoutLeaderCompareTheirHistories(t *testing.T) {
 	}
 }
 
-// The receiver's log is a prefix of both histories, so neither side can tell that the source's was given up.
-func TestLaggingFollowerPullsAbandonedSnapshotAsExpected(t *testing.T) {
+// The receiver's log is a prefix of both histories, so only its leader's ID shows that the source's was given up.
+func TestLaggingFollowerPullsNoAbandonedSnapshot(t *testing.T) {
 	receiver, abandoned, leader := startAppliedMember(t, 0, commonEntries), startAppliedMember(t, 1, latestEntries), startAppliedMember(t, 2, oldDiskEntries)
 	leader.winElection()
 	leader.deliverMessages(receiver)
@@ -105,9 +104,15 @@ func TestLaggingFollowerPullsAbandonedSnapshotAsExpected(t *testing.T) {
 	if receiver.leaderID != getRaftID(leader.self) {
 		t.Fatalf("the receiver follows %d, expected %d", receiver.leaderID, getRaftID(leader.self))
 	}
-	event := SnapshotReceived{From: 1, LeaderTerm: receiver.leaderTerm, Snapshot: abandoned.store.CreateSnapshot()}
-	err := errors.Join(receiver.replica.CheckMember(1), abandoned.replica.CheckMember(0), receiver.replica.CheckSnapshot(event))
-	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil, "a follower may install a snapshot that its leader's history contradicts")
+	leaderHistoryID := receiver.replica.GetCommittedHistoryID(2)
+	if leaderHistoryID == 0 || abandoned.replica.CheckAppliedHistoryID(leaderHistoryID) == nil {
+		t.Errorf("the given-up disk sends its snapshot for the leader's ID %d", leaderHistoryID)
+	}
+	for _, entries := range [][]raftlog.Entry{oldDiskEntries[:3], appendLeadership(oldDiskEntries, 4, 3, 1)} {
+		if err := startAppliedMember(t, 3, entries).replica.CheckAppliedHistoryID(leaderHistoryID); err != nil {
+			t.Errorf("a member with %d entries of the leader's history sends no snapshot: %v", len(entries), err)
+		}
+	}
 }
 
 func TestCheckpointOfOldDisksLeavesCommittedLogUnchanged(t *testing.T) {
