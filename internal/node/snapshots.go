@@ -68,7 +68,7 @@ func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, str
 		}
 		return err
 	}
-	s.deliverSnapshot(event)
+	s.deliverSnapshot(s.getReplica().AttributeToLeader(event))
 	_, err = stream.Write([]byte{1})
 	return err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"strings"
@@ -38,6 +39,38 @@ func TestPushReplacesPullAfterTimeoutThatDoubles(t *testing.T) {
 			pushError := runTimedTransfer(&slot, pushSnapshot, 0, io.ErrUnexpectedEOF)
 			if pullError := <-pullResult; errors.Is(pullError, errOtherTransfer) != c.isReplaced || errors.Is(pushError, errOtherTransfer) == c.isReplaced {
 				t.Fatalf("pull %d gave %v and a push after %v gave %v, expected isReplaced %t", i, pullError, c.pushDelay, pushError, c.isReplaced)
+			}
+		}
+	})
+}
+
+func TestNewLeaderReplacesPushOnlyIfThatIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readSize, readCount = 1 << 20, 100
+		for name, c := range map[string]struct {
+			// The sender stalls for a minute after stalledAt reads.
+			readInterval time.Duration
+			stalledAt    int
+			isReplaced   bool
+		}{"a fast one": {100 * time.Millisecond, readCount, false}, "a slow one": {150 * time.Millisecond, readCount, true}, "a stalled one": {100 * time.Millisecond, 20, true}} {
+			var slot transferSlot
+			oldResult := make(chan error)
+			go func() {
+				_, err := slot.runTransfer(pushSnapshot, 1, bytes.NewReader(make([]byte, readSize*readCount)), func(stream io.Reader) (_ state.Snapshot, err error) {
+					for i, buffer := 0, make([]byte, readSize); i < readCount && err == nil; i++ {
+						if time.Sleep(c.readInterval); i == c.stalledAt {
+							time.Sleep(time.Minute)
+						}
+						_, err = stream.Read(buffer)
+					}
+					return nil, err
+				})
+				oldResult <- err
+			}()
+			time.Sleep(6 * time.Second)
+			newError := runTimedTransfer(&slot, pushSnapshot, 0, nil)
+			if oldError := <-oldResult; errors.Is(oldError, errOtherTransfer) != c.isReplaced || errors.Is(newError, errOtherTransfer) == c.isReplaced {
+				t.Errorf("%s gave %v and the new leader's %v, expected isReplaced %t", name, oldError, newError, c.isReplaced)
 			}
 		}
 	})

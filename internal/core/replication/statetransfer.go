@@ -29,8 +29,9 @@ type logHistory struct {
 	isDetached bool
 	// agreeingMembers are those that pass CheckMember.
 	agreeingMembers layout.MemberSet
-	// committedIDs has each member's committed history ID as of its last message, or 0.
-	committedIDs [layout.ReplicaCount]uint64
+	// memberCommits has each member's committed point as of its last message. leaderID is raft.None or leads in leaderTerm.
+	memberCommits        [layout.ReplicaCount]HistoryPoint
+	leaderID, leaderTerm uint64
 	// See unapplied.go.
 	unappliedEntries []*pb.Entry
 }
@@ -39,12 +40,13 @@ type logHistory struct {
 func (h *logHistory) update(g *raftGroup) {
 	h.committed, h.last = g.getCommittedPoint(), g.log.getLast()
 	h.unappliedEntries = g.listUnappliedEntries(h.committed.Index)
+	h.leaderID, h.leaderTerm = g.leaderID, g.leaderTerm
 	h.isDetached, h.agreeingMembers = g.state == recovery.Detached, 0
 	for member := range g.peers {
 		if (g.peers[member].disk.isCompared || g.leaderID != raft.None) && !g.hasConflict(member) {
 			h.agreeingMembers |= 1 << member
 		}
-		h.committedIDs[member] = g.peers[member].disk.committed.ID
+		h.memberCommits[member] = g.peers[member].disk.committed
 	}
 	if h.chain = h.chain[:0]; h.isDetached {
 		h.chain = append(h.chain, g.detached.chain...)
@@ -113,7 +115,23 @@ func (r *Replica) CheckMember(node layout.NodeID) error {
 func (r *Replica) GetCommittedHistoryID(node layout.NodeID) uint64 {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	return r.logHistory.committedIDs[r.Group.FindMember(node)]
+	return r.logHistory.memberCommits[r.Group.FindMember(node)].ID
+}
+
+// AttributeToLeader returns a deposed leader's snapshot as one of the current leader, if its sender has committed an entry of
+// that one's term. Raft would otherwise ignore it, and need another transfer. Any goroutine may call it.
+func (r *Replica) AttributeToLeader(event SnapshotReceived) SnapshotReceived {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	h := &r.logHistory
+	if event.LeaderTerm == 0 || h.leaderID == raft.None || h.leaderTerm <= event.LeaderTerm {
+		return event
+	}
+	leader, sender := h.memberCommits[h.leaderID-1], h.memberCommits[r.Group.FindMember(event.From)]
+	if leader.Term == h.leaderTerm && leader.ID != 0 && sender.ID == leader.ID {
+		event.From, event.LeaderTerm = r.Group.Members[h.leaderID-1], h.leaderTerm
+	}
+	return event
 }
 
 // CheckAppliedHistoryID takes that result of a member that wants this replica's snapshot instead of its leader's. A short log is a

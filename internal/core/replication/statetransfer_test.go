@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -111,6 +113,30 @@ func TestLaggingFollowerPullsNoAbandonedSnapshot(t *testing.T) {
 	for _, entries := range [][]raftlog.Entry{oldDiskEntries[:3], appendLeadership(oldDiskEntries, 4, 3, 1)} {
 		if err := startAppliedMember(t, 3, entries).replica.CheckAppliedHistoryID(leaderHistoryID); err != nil {
 			t.Errorf("a member with %d entries of the leader's history sends no snapshot: %v", len(entries), err)
+		}
+	}
+}
+
+func TestSnapshotOfDeposedLeaderCountsForLeaderThatItFollows(t *testing.T) {
+	const sender, leader, oldTerm, term = 1, 2, 3, 4
+	current, earlier := HistoryPoint{Index: 9, ID: 7, Term: term}, HistoryPoint{Index: 8, ID: 6, Term: oldTerm}
+	for name, test := range map[string]struct {
+		senderCommit, leaderCommit HistoryPoint
+		leaderTerm                 uint64
+		expected                   SnapshotReceived
+	}{
+		"a follower":                  {current, current, oldTerm, SnapshotReceived{From: leader, LeaderTerm: term}},
+		"a detached log's checkpoint": {current, current, 0, SnapshotReceived{From: sender}},
+		"a sender that is cut off":    {earlier, current, oldTerm, SnapshotReceived{From: sender, LeaderTerm: oldTerm}},
+		"another history":             {HistoryPoint{Index: 9, ID: 8, Term: term}, current, oldTerm, SnapshotReceived{From: sender, LeaderTerm: oldTerm}},
+		"a leader without a commit":   {earlier, earlier, oldTerm, SnapshotReceived{From: sender, LeaderTerm: oldTerm}},
+	} {
+		f := startAppliedMember(t, 0, commonEntries)
+		f.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(getRaftID(leader)), To: new(getRaftID(0)), Term: new(uint64(term))})
+		f.peers[sender].disk.committed, f.peers[leader].disk.committed = test.senderCommit, test.leaderCommit
+		f.runTicks(1)
+		if actual := f.replica.AttributeToLeader(SnapshotReceived{From: sender, LeaderTerm: test.leaderTerm}); actual != test.expected {
+			t.Errorf("%s: the event is %+v, expected %+v", name, actual, test.expected)
 		}
 	}
 }
