@@ -238,6 +238,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 - [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
+- [Third independent test: the core as clients see it](experiments/testing/third-test-core.md)
 - [Third test of the operator's tools](experiments/testing/third-test-operator.md)
 - [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
 
@@ -321,6 +322,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A slow path to one node made `backup` hold all writes](bugs/backup/backup-pause-waited-for-slow-member.md)
 - [`backup` sent every retry to one silent node](bugs/backup/backup-retried-silent-node.md)
 - [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md) (superseded)
+- [U43: a large, busy cluster could get no backup](bugs/backup/busy-cluster-got-no-backup.md)
 - [`restore` reported a concurrent run as finished](bugs/backup/concurrent-restore-reported-finished.md)
 - [A damaged manifest of the third release blocked `restore` (N171)](bugs/backup/damaged-legacy-manifest-blocked-restore.md)
 - [A distant `backup` made writes fail](bugs/backup/distant-backup-failed-writes.md)
@@ -334,6 +336,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md) (superseded)
 - [Replays during the last backup failed a move](bugs/backup/replays-failed-move.md)
 - [A backup that started again was listed as the latest, but `restore` refused it (N101)](bugs/backup/restarted-backup-was-unrestorable.md)
+- [U8: a plain `restore` left two clusters answering](bugs/backup/restore-beside-running-source.md)
 - [`restore` congested slow links with copies of its batches](bugs/backup/restore-congested-slow-links.md)
 - [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md) (superseded)
 - [A restore changed the order of one customer's events](bugs/backup/restore-reordered-events.md) (superseded)
@@ -342,6 +345,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`resume-writes` opened a half-restored cluster](bugs/backup/resume-writes-during-restore.md)
 - [`salvage` refused histories with different resizes, and omitted earlier releases' undecided transfers (part of N175)](bugs/backup/salvage-refused-different-resizes.md)
 - [Overdue holds never expired after a second restore](bugs/backup/second-restore-kept-overdue-holds.md)
+- [U42: one slow group extends a backup's pause in all groups](bugs/backup/slow-group-extends-pause.md)
 - [The first backup after the upgrade invalidated an interrupted restore](bugs/backup/upgrade-invalidated-interrupted-restore.md)
 - [A stored write was answered `writes_stopped`](bugs/backup/writes-stopped-after-stored-copy.md)
 
@@ -494,6 +498,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An accepted loss omitted deferred prepares](bugs/recovery/accepted-loss-omitted-deferred-prepares.md) (superseded)
 - [An accepted loss omitted the restored writes](bugs/recovery/accepted-loss-omitted-restored-writes.md) (superseded)
 - [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md) (superseded)
+- [U2, U14: `bootstrap` formed a second cluster on images of its disks](bugs/recovery/bootstrap-on-disk-images.md)
 - [Cancellations during a payment outage blocked unrelated reads](bugs/recovery/cancellations-blocked-other-reads.md)
 - [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md) (superseded)
 - [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md) (superseded)
@@ -531,6 +536,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A lost target is requested again too late](bugs/recovery/lost-target-after-stall.md)
 - [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
 - [With the default flags of `node`, old disks served after a restart (N123, U13)](bugs/recovery/marks-ignored-by-default.md)
+- [A rollback onto an abandoned history cleared by itself](bugs/recovery/mutual-rollback-cleared-itself.md)
 - [N132: three old disks per group, after a zone's outage, lost an order](bugs/recovery/old-disks-beside-stopped-members.md)
 - [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
 - [One mark proved the disks of two processes of a node (N125, U11)](bugs/recovery/one-mark-proved-two-processes.md)
@@ -554,6 +560,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
 - [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
 - [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)
+- [A restart during a payment outage blocked unrelated reads](bugs/recovery/restart-forgot-unwitnessed-subjects.md)
 - [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md) (superseded)
 - [A restore erased accepted losses](bugs/recovery/restore-erased-accepted-losses.md) (superseded)
 - [A restore could not finish after another group's loss of it was accepted](bugs/recovery/restore-stuck-after-accepted-loss.md) (superseded)
@@ -563,7 +570,9 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A rollback to before a restore was not detected](bugs/recovery/rollback-of-restored-backup.md)
 - [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md) (superseded)
 - [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md) (superseded)
+- [U14: disks that ignore `fsync`, and machines that return with their memory](bugs/recovery/rollback-without-evidence.md)
 - [`salvage` took `recover-quorum` for proof that a write was aborted or older](bugs/recovery/salvage-ignored-given-up-terms.md)
+- [U22: a retry after `--accept-unverified-transfers` applies twice](bugs/recovery/salvage-lost-key.md)
 - [`salvage` revived an aborted sale, dropped an acknowledged hold, and reversed refund events (N128, U9, U10)](bugs/recovery/salvage-misjudged-tails.md)
 - [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md) (superseded)
 - [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md) (superseded)
@@ -624,6 +633,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A node with over about 1,285 groups discarded its intact log at every restart (N116)](bugs/storage/header-of-many-groups.md)
 - [An idle group kept a restarted node from releasing its log](bugs/storage/idle-group-pins-log.md)
 - [The kernel killed a payment node in a container of 1 GiB](bugs/storage/killed-at-memory-limit.md)
+- [Each change of leader restarted a snapshot (U44)](bugs/storage/leader-change-restarted-snapshot.md)
 - [A leader that could not repair its store kept leading](bugs/storage/leader-without-repair.md)
 - [One block that no replica had prevented the repair of the others](bugs/storage/lost-block-prevented-repair.md)
 - [A row that no replica had blocked every snapshot (N155)](bugs/storage/lost-row-blocked-snapshots.md)
@@ -663,6 +673,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`audit` missed two orders of one key, and the reuse of a lost charge's authorization](bugs/tools/audit-missed-repeated-keys-and-authorizations.md)
 - [`audit` named no lost deposit after a return to the upgrade's copies](bugs/tools/audit-omitted-losses-of-upgrade-copy.md) (superseded)
 - [`audit --shard` exited 0 after it had found a mismatch](bugs/tools/audit-shard-exit-status.md)
+- [The audit of `bench` failed at a resize's cutover](bugs/tools/bench-audit-failed-at-cutover.md)
 - [`check` passed four more wrong responses](bugs/tools/check-missed-more-members.md)
 - [`check` passed wrong rows and a repeated feed](bugs/tools/check-missed-wrong-rows.md)
 - [Commands got 401 between rotate-token admin and its distribution (part of N175)](bugs/tools/commands-failed-during-rotation.md)

@@ -17,11 +17,11 @@ import (
 const exitViolation, exitSetupFailure = 1, 3
 
 type options struct {
-	binary, faults, recordPath, keepDirectory                                                                                                                     string
+	devFlags, previousBinary, binary, faults, recordPath, keepDirectory                                                                                           string
 	seed                                                                                                                                                          uint64
 	duration, zoneRTT, maxClockLag, maxCloseDelay, generationLifetime                                                                                             time.Duration
 	basePort, maxBatchSize, fillerAccountCount, paymentGroupCount, fillerRate, workerCount, saleWorkerCount, faultLoopCount, orderGroupCount, inventoryGroupCount int
-	plantsErrors, checksDelays, keepsRecord, hasStrictAdjustmentKeys                                                                                              bool
+	isSellOut, plantsErrors, checksDelays, keepsRecord, hasStrictAdjustmentKeys                                                                                   bool
 }
 
 func parseOptions() *options {
@@ -29,7 +29,7 @@ func parseOptions() *options {
 	basePort, _ := strconv.Atoi(os.Getenv("BASE_PORT"))
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the workload and the faults")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "duration of the load")
-	flag.StringVar(&o.faults, "faults", "all-kinds", "none, or a comma-separated list of resize, all-kinds, and its members "+faultKinds)
+	flag.StringVar(&o.faults, "faults", "all-kinds", "none, or a comma-separated list of resize, upgrade, downgrade, stop-writes, set-outage, all-kinds, and its members "+faultKinds)
 	flag.IntVar(&o.faultLoopCount, "fault-loops", 1, "number of concurrent sequences of faults")
 	flag.IntVar(&o.basePort, "base-port", max(basePort, 10000), "first of 100 loopback ports (default from BASE_PORT)")
 	flag.IntVar(&o.workerCount, "workers", 16, "number of closed-loop clients")
@@ -50,6 +50,9 @@ func parseOptions() *options {
 	flag.StringVar(&o.keepDirectory, "keep", "", "directory for the record and the log of a failed run (default: a temporary one)")
 	flag.BoolVar(&o.keepsRecord, "keep-passed", false, "also keep the record and the logs of a run that passes")
 	flag.BoolVar(&o.plantsErrors, "plant", false, "also plant errors in copies of the record, and require the checker to find each")
+	flag.StringVar(&o.previousBinary, "previous", "", "start the cluster on this release, and finalize its upgrade after 60% of the duration")
+	flag.BoolVar(&o.isSellOut, "sell-out", false, "use many customers, scarce SKUs, and mostly holds of bundles")
+	flag.StringVar(&o.devFlags, "dev-flags", "", "further flags of checkoutdb dev")
 	flag.Parse()
 	if o.binary = flag.Arg(0); (o.binary == "") == (o.recordPath == "") || flag.NArg() > 1 {
 		fmt.Fprintln(os.Stderr, "usage: historycheck [flags] BINARY, or historycheck [flags] --record FILE")

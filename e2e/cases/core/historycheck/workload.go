@@ -72,12 +72,19 @@ func (w *workload) addGeneration(random *rand.Rand) {
 	for i := range 1 + random.IntN(5) {
 		sku := NewSKU{fmt.Sprintf("%s-s%d", prefix, i), random.Int64N(pickItem(random, []int64{10, 60, 2000})),
 			Attributes{Price: 100, OnSale: random.IntN(8) > 0, PurchaseLimit: drawLimit(random, 0.4)}}
+		if w.options.isSellOut {
+			sku.Stock, sku.OnSale = 3+random.Int64N(25), true
+		}
 		if random.IntN(2) == 0 {
 			sku.Sale = drawSale(random)
 		}
 		g.skus, skus = append(g.skus, sku.SKU), append(skus, sku)
 	}
-	for i := range 1 + random.IntN(pickItem(random, []int{3, 8, 20})) {
+	customerCount := 1 + random.IntN(pickItem(random, []int{3, 8, 20}))
+	if w.options.isSellOut {
+		customerCount += 15
+	}
+	for i := range customerCount {
 		g.customers = append(g.customers, fmt.Sprintf("%s-c%d", prefix, i))
 		if random.IntN(5) > 0 {
 			accounts = append(accounts, NewAccount{g.customers[i], random.Int64N(pickItem(random, []int64{1000, 5000, 100_000}))})
@@ -458,6 +465,8 @@ func (w *worker) runStep() {
 	w.mutex.Unlock()
 	order, hold := drawRecent(w, &w.g.orders), drawRecent(w, &w.g.holds)
 	switch choice := w.random.Float64() * 100; {
+	case w.options.isSellOut && w.hasChance(0.45):
+		w.runWrite(w.drawHold())
 	case choice < 24:
 		w.runWrite(w.drawCheckout())
 	case choice < 27:
@@ -665,15 +674,22 @@ func recordHistory(o *options, c *cluster) ([]*Operation, error) {
 		partition, random := strings.TrimPrefix(fmt.Sprintf("%d/%d", i, partitionCount), fmt.Sprint("-1/", partitionCount)), newRandom()
 		runConcurrently(&consumers, func() { w.consumeFeed("consumer-"+partition, partition, random) })
 	}
+	var finalizeAt time.Time
+	if o.previousBinary != "" {
+		finalizeAt = time.Now().Add(o.duration * 6 / 10)
+	}
 	kinds := strings.Split(strings.Replace(o.faults, "all-kinds", faultKinds, 1), ",")
 	for i := 0; i < o.faultLoopCount && o.faults != "none"; i++ {
 		// A damaged disk must not overlap another loop's faults, and resizes and backups run one at a time.
 		loopKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool {
-			return o.faultLoopCount > 1 && slices.Contains([]string{"empty-disk", "old-disk", "corrupt-disk"}, kind) || i > 0 && (kind == "resize" || kind == "backup")
+			return o.faultLoopCount > 1 && slices.Contains([]string{"empty-disk", "old-disk", "corrupt-disk"}, kind) || i > 0 && (kind == "resize" || kind == "backup" || kind == "stop-writes")
 		})
 		startLoop(func(random *rand.Rand) {
 			if sleepUpTo(random, 3000); !w.isStopped.Load() && len(loopKinds) > 0 {
 				fault := &Operation{Kind: "fault", Start: readClock(), Key: pickItem(random, loopKinds)}
+				if i == 0 && !finalizeAt.IsZero() && time.Now().After(finalizeAt) {
+					fault.Key, finalizeAt = "finalize", time.Time{}
+				}
 				if fault.Key == "overload" {
 					w.sendOverload()
 				} else {
