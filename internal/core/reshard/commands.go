@@ -41,7 +41,7 @@ func (l *leader) proposeCutoverAction(a action, cutoverID uint64) {
 
 func (l *leader) proposeLayout(next *layout.Layout) {
 	if l.proposedStepCount < next.StepCount {
-		l.proposedStepCount = next.StepCount
+		l.proposedStepCount, l.isRetiring = next.StepCount, len(next.ListSuccessors(l.Group.ID)) > 0
 		l.proposer.Propose(next.AppendGroups(newCommand(adoptLayout)))
 	}
 }

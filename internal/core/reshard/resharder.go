@@ -83,6 +83,8 @@ type leader struct {
 	proposer *replication.Proposer
 	// proposedStepCount is that of the last layout that this leader has proposed.
 	proposedStepCount uint32
+	// isRetiring means that the group has successors in that layout.
+	isRetiring bool
 	// step is the next one of layout, if the node knows it and this group is in it, or the one that has retired this group.
 	step layout.Step
 	// publishAt is when the node is next told of layout, if it lacks that.
@@ -104,6 +106,9 @@ func New(options Options) *Resharder {
 
 // GetPhase returns the applied phase.
 func (r *Resharder) GetPhase() Phase { return r.phase }
+
+// IsRetiring reports whether this replica leads, and has proposed the group's retirement. Later proposals would follow that in the log.
+func (r *Resharder) IsRetiring() bool { return r.leader != nil && r.leader.isRetiring }
 
 // GetCutoverID returns that of the freeze of a source which is frozen or retired, and otherwise 0.
 func (r *Resharder) GetCutoverID() uint64 { return r.cutoverID }

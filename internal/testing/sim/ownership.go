@@ -7,7 +7,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/reshard"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -62,6 +64,9 @@ func (p *process) checkOwnership(replica *replication.Replica) {
 		return
 	}
 	previous, phase := known.phase, resharder.GetPhase()
+	if phase == reshard.Retired {
+		checkNoBatchAfterRetirement(group, p.Groups[group.ID].Committed[known.appliedIndex:replica.GetAppliedIndex()])
+	}
 	if known.appliedIndex, known.phase = replica.GetAppliedIndex(), phase; !known.hasImported && resharder.CountImportedItems() > 0 {
 		known.hasImported = true
 		p.ownership.changeCount++
@@ -89,6 +94,19 @@ func (p *process) checkOwnership(replica *replication.Replica) {
 		p.Counters["sources that resumed after a cancellation"]++
 	case phase == reshard.Serving:
 		p.Counters["aborted cutovers"]++
+	}
+}
+
+// checkNoBatchAfterRetirement takes entries at whose end group is retired.
+func checkNoBatchAfterRetirement(group *layout.Group, entries []raftlog.Entry) {
+	hasBatch := false
+	for _, entry := range entries {
+		for _, encoded := range listCommands(entry) {
+			hasBatch = encoded[0] != command.Reshard && (hasBatch || encoded[0] == command.StreamBatch || encoded[0] == command.BatchWithRows)
+		}
+	}
+	if hasBatch && group.Kind != layout.Order {
+		Failf("undecided prepares: a batch follows the retirement of group %d", group.ID)
 	}
 }
 

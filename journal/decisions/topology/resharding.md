@@ -140,7 +140,7 @@ spares reported no disk space, and peers refused a freed node as a replacement.
 
 A retired participant also kept transactions in doubt, which raised a critical alert for the whole retention: batches that were proposed before
 its retirement applied can follow it in the log. Skipping them would let replicas of two releases differ, so the group only reports none. The simulator had
-checked that count for active groups alone, and 6 of the first 12 seeds failed the new check.
+checked that count for active groups alone, and 6 of the first 12 seeds failed the new check. A leader now [logs no such batch](../../bugs/topology/prepares-after-retirement.md).
 
 On one loaded machine with 16 cores, data of the third release with 2 million orders and 1 million accounts went from 10 to 20 nodes in 22 s,
 and back in 27 s, at 15,000 checkouts/s. The restarts took about 10 s of each. No request failed, the longest took 375 ms, and the audit was clean.

@@ -32,9 +32,10 @@ func (p *Participant) setLayout(next *layout.Layout) {
 	p.payments.SetLayout(next)
 }
 
-// isPeer reports whether this group may use a stream from coordinator.
+// isPeer reports whether this group may use a stream from coordinator. A prepare after the retirement would get no decision.
 func (p *Participant) isPeer(coordinator layout.GroupID) bool {
-	return p.resharder.GetPhase().HasPeers() && int(coordinator) < len(p.layout.Groups) && p.layout.Groups[coordinator].State == layout.ActiveGroup
+	return p.resharder.GetPhase().HasPeers() && !p.resharder.IsRetiring() &&
+		int(coordinator) < len(p.layout.Groups) && p.layout.Groups[coordinator].State == layout.ActiveGroup
 }
 
 // getRefusal returns a leader's answer to every request, or schema.OK if it serves.
