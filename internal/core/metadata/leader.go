@@ -43,7 +43,8 @@ type Request struct {
 	// OnDone runs once, in the replica. Its topology is committed and has the change. It must not block.
 	OnDone func(*layout.Topology, error)
 	// expiryTick ends the wait for its turn.
-	expiryTick uint64
+	arrivalTick, expiryTick uint64
+	arrivedAt               time.Time
 }
 
 // proposer is the part of a replication.Proposer that a leader uses.
@@ -59,8 +60,10 @@ type leader struct {
 	proposer    proposer
 	isProposing bool
 	requests    []Request
-	reports     Reports
-	reportTicks map[layout.NodeID]uint64
+	// deferredRequests return to requests at the next tick; see upgrade.go.
+	deferredRequests []Request
+	reports          Reports
+	receipts         map[layout.NodeID]receipt
 	// merged is the last adopted topology of which the log is known to have everything.
 	merged *layout.Topology
 	// isCurrent means that no quorum of a replica set can have a change that the log lacks.
@@ -72,14 +75,8 @@ type leader struct {
 	obstacles    error
 }
 
-func (l *leader) addReports(reports []Report) {
-	for _, report := range reports {
-		l.reports[report.Node], l.reportTicks[report.Node] = report, l.tickCount
-	}
-}
-
-func (l *leader) addRequest(request Request) {
-	request.expiryTick = l.tickCount + requestTimeoutTicks
+func (l *leader) addRequest(now time.Time, request Request) {
+	request.arrivalTick, request.expiryTick, request.arrivedAt = l.tickCount, l.tickCount+requestTimeoutTicks, now
 	l.requests = append(l.requests, request)
 }
 
@@ -93,10 +90,7 @@ func (l *leader) flush(now time.Time) time.Time {
 	case l.topology == nil || l.adopted != l.merged:
 		l.recoverTopology()
 	case !l.isCurrent:
-	case len(l.requests) > 0:
-		request := l.requests[0]
-		l.requests = l.requests[1:]
-		l.proposeChange(now, request.Change, request.OnDone)
+	case l.proposeNextRequest(now):
 	case isTick:
 		l.runController(now)
 	}
@@ -104,11 +98,16 @@ func (l *leader) flush(now time.Time) time.Time {
 }
 
 func (l *leader) tick(now time.Time) {
-	maps.DeleteFunc(l.reports, func(node layout.NodeID, _ Report) bool { return l.tickCount-l.reportTicks[node] > reportLifetimeTicks })
-	for len(l.requests) > 0 && l.requests[0].expiryTick < l.tickCount {
-		l.requests[0].OnDone(nil, fmt.Errorf("%w: its leader needs a commit, and reports from a quorum of every replica set", ErrUnavailable))
-		l.requests = l.requests[1:]
-	}
+	maps.DeleteFunc(l.reports, func(node layout.NodeID, _ Report) bool {
+		return l.tickCount-l.receipts[node].tick > reportLifetimeTicks
+	})
+	l.requests = slices.DeleteFunc(l.requests, func(r Request) bool {
+		if r.expiryTick < l.tickCount {
+			r.OnDone(nil, fmt.Errorf("%w: its leader needs a commit, and reports from a quorum of every replica set", ErrUnavailable))
+		}
+		return r.expiryTick < l.tickCount
+	})
+	l.requests, l.deferredRequests = append(l.requests, l.deferredRequests...), nil
 	if l.topology == nil {
 		return
 	}
@@ -147,10 +146,23 @@ func (l *leader) recoverTopology() {
 	l.proposeTopology(next, func(*layout.Topology, error) {})
 }
 
+func (l *leader) proposeNextRequest(now time.Time) (isProposed bool) {
+	for len(l.requests) > 0 {
+		request, next := l.requests[0], l.topology.Clone()
+		l.requests = l.requests[1:]
+		err := request.Change(next, l.reports)
+		if err == nil && next.ClusterVersion > l.topology.ClusterVersion && l.hasReportBefore(request.arrivedAt) {
+			l.deferUpgrade(request)
+			continue
+		}
+		l.proposeChange(now, next, err, request.OnDone)
+		return true
+	}
+	return false
+}
+
 // proposeChange answers only after a commit in this term, because a deposed leader would refuse by an old topology.
-func (l *leader) proposeChange(now time.Time, change Change, onDone func(*layout.Topology, error)) {
-	next := l.topology.Clone()
-	changeErr := change(next, l.reports)
+func (l *leader) proposeChange(now time.Time, next *layout.Topology, changeErr error, onDone func(*layout.Topology, error)) {
 	if changeErr != nil || next.ComputeStamp() == l.stamp {
 		next = l.topology
 	} else {

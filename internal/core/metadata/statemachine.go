@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -87,13 +88,13 @@ func (s *StateMachine) StartLeading(_ time.Time, proposer *replication.Proposer)
 }
 
 func (s *StateMachine) startLeading(proposer proposer) {
-	s.leader = &leader{StateMachine: s, proposer: proposer, reports: Reports{}, reportTicks: map[layout.NodeID]uint64{}}
+	s.leader = &leader{StateMachine: s, proposer: proposer, reports: Reports{}, receipts: map[layout.NodeID]receipt{}}
 	s.outbox.Post(message.TopologyPort, leadershipChanged{true})
 }
 
 // StopLeading implements replication.StateMachine.
 func (s *StateMachine) StopLeading() {
-	for _, request := range s.leader.requests {
+	for _, request := range slices.Concat(s.leader.requests, s.leader.deferredRequests) {
 		request.OnDone(nil, ErrNotLeader)
 	}
 	s.leader = nil
@@ -113,11 +114,11 @@ func (s *StateMachine) Receive(now time.Time, m message.Message) {
 		s.configured = event.Configured
 	case reportsSubmitted:
 		if s.leader != nil {
-			s.leader.addReports(event.reports)
+			s.leader.addReports(now, event.reports)
 		}
 	case Request:
 		if s.leader != nil {
-			s.leader.addRequest(event)
+			s.leader.addRequest(now, event)
 		} else {
 			event.OnDone(nil, ErrNotLeader)
 		}

@@ -26,6 +26,7 @@ handshake's rule, and a node refuses a disk of a later version.
 
 600 seeds passed, with 268 finalizations and 340 refusals of an old binary. Some of those are a real race: a report is up to 8 s old, so a
 node can be downgraded and then locked out by a finalization that saw its newer binary. It stops with a message that names the version.
+That was [narrowed later](../../bugs/topology/finalization-used-old-reports.md) to a downgrade during the command.
 Without the check of the members' versions, seed 6 fails with `early upgrade`.
 
 Both simulated binaries have the same code, so this tests the negotiation, and no decoder.
