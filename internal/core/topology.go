@@ -19,12 +19,14 @@ type TopologyOptions struct {
 	// Configured is the topology of the cluster file. Stored is the last one that Adopt received, or nil.
 	Configured, Stored *layout.Topology
 	// See metadata.AgentOptions.
-	BindingNumber                    uint16
-	Versions                         version.Range
-	ListGenerations                  func() layout.Generations
-	Adopt                            func(*layout.Topology)
-	Restart, Discard, OnCorroborated func()
-	Submit                           func(*gateway.Submission)
+	BindingNumber    uint16
+	Versions         version.Range
+	ListGenerations  func() layout.Generations
+	Adopt            func(*layout.Topology)
+	Restart, Discard func()
+	SetCorroborated  func(isCorroborated bool)
+	Admit            func(map[layout.NodeID]bool)
+	Submit           func(*gateway.Submission)
 	// HasDiskProblem, unless it is nil, reports whether a store waits for its repair, or a spare cannot write. It must not block.
 	HasDiskProblem func() bool
 }
@@ -34,7 +36,8 @@ func (e *Engine) addAgent(o *Options) {
 	agent := metadata.NewAgent(metadata.AgentOptions{
 		Layout: o.Layout, Outbox: o.newOutbox(message.TopologyPort), Random: o.newRandom(), Logger: o.Logger,
 		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt, Restart: t.Restart,
-		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations, Discard: t.Discard, OnCorroborated: t.OnCorroborated, Submit: t.Submit, GetReplicaHistory: e.getReplicaHistory,
+		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations, Discard: t.Discard,
+		SetCorroborated: t.SetCorroborated, Admit: t.Admit, Submit: t.Submit, GetReplicaHistory: e.getReplicaHistory,
 		GetHealth: func() metadata.Health {
 			health := monitor.summarizeHealth(e.Replicas)
 			health.HasProblem = health.HasProblem || t.HasDiskProblem != nil && t.HasDiskProblem()

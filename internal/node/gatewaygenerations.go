@@ -16,19 +16,14 @@ import (
 
 // openGatewayMarks adopts the generations that an earlier process could not save in the data directory.
 func (n *node) openGatewayMarks() (err error) {
-	var content []byte
+	var unsaved layout.Generations
 	if n.marks, err = n.openMarks(); err == nil {
-		content, err = n.marks.ReadGenerations()
+		unsaved, err = n.readUnsavedGenerations()
 	}
-	unsaved, decodeError := decodeGenerations(content)
-	if err := errors.Join(err, decodeError); err != nil {
+	if err != nil {
 		n.Logger.Warn("this gateway can keep replacements only in its data directory", "error", err)
 	}
-	if err := n.checkOwnGeneration(unsaved, "its run directory"); err != nil {
-		return err
-	}
-	n.generations = n.generations.Merge(unsaved)
-	return nil
+	return n.adoptUnsavedGenerations(unsaved)
 }
 
 func (n *node) loadGatewayGenerations() error {
@@ -64,7 +59,7 @@ func (n *node) saveGatewayGenerations(generations layout.Generations) (err error
 }
 
 // omitBindings keeps what a cluster file can have. A gateway is in no quorum and relays nothing, so a reboot may erase a
-// binding, which its next handshake restores. Otherwise an automatic replacement would cut off a gateway without a directory.
+// binding, which it learns again before it uses any member; see peerFilter. Otherwise an automatic replacement would cut off a gateway without a directory.
 func omitBindings(generations layout.Generations) layout.Generations {
 	certificates := make(layout.Generations, len(generations))
 	for node, generation := range generations {

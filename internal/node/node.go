@@ -65,7 +65,8 @@ type node struct {
 	utilization utilizationMeter
 	prefault    prefaultState
 	// generations holds the highest generation of each node that was known at the start.
-	generations layout.Generations
+	generations        layout.Generations
+	unsavedGenerations unsavedGenerations
 	// firstCreatableGroups has the values that saveFirstCreatableGroups has yet to store.
 	firstCreatableGroups chan layout.GroupID
 
@@ -143,6 +144,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(n.removeDeletedStores)
 	n.goroutines.Go(func() { n.saveFirstCreatableGroups(actorContext) })
+	n.goroutines.Go(func() { n.retryGenerations(actorContext) })
 	n.goroutines.Go(func() { n.measureStores(actorContext) })
 	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })

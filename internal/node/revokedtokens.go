@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -18,14 +19,18 @@ func (n *node) publishRevokedTokens() {
 	}
 }
 
-// waitForRevokedTokens returns those of the Agent's first topology. Only a gateway waits for that, because it stores none.
-// It must precede followTopology.
+// waitForRevokedTokens returns those of the Agent's first topology. Only a gateway waits for that, because it stores none,
+// and for its first admitted peers. It must precede followTopology.
 func (n *node) waitForRevokedTokens() []string {
 	if n.self.Role == config.RoleGateway {
-		select {
-		case <-n.topology.hasAdopted:
-			sendSignal(n.topology.hasAdopted)
-		case <-time.After(firstTopologyTimeout):
+		ctx, cancel := context.WithTimeout(context.Background(), firstTopologyTimeout)
+		defer cancel()
+		for _, signals := range []chan struct{}{n.topology.hasAdopted, n.router.peerFilter.hasAdmitted} {
+			select {
+			case <-signals:
+				sendSignal(signals)
+			case <-ctx.Done():
+			}
 		}
 	}
 	if topology := n.topology.adopted.Load(); topology != nil {

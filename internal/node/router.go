@@ -21,6 +21,7 @@ type router struct {
 	drivers     map[message.Port]*driver
 	clientLoops []*eventloop.Loop
 	transport   *transport.Transport
+	peerFilter  peerFilter
 
 	// remote has the messages for other nodes, which the primary Loop moves to sending.
 	remoteMutex     sync.Mutex
@@ -107,14 +108,16 @@ func (r *router) sendRemote(time.Time) time.Time {
 	r.remoteMutex.Lock()
 	r.sending, r.remote = r.remote, r.sending[:0]
 	r.remoteMutex.Unlock()
-	r.transport.Send(r.sending)
+	r.transport.Send(r.peerFilter.filterOutput(r.sending))
 	clear(r.sending)
 	return time.Time{}
 }
 
 func (r *router) deliver(messages []message.Message) {
 	for _, m := range messages {
-		r.deliverMessage(m)
+		if r.peerFilter.admits(m.From.Node, m.To.Port) {
+			r.deliverMessage(m)
+		}
 	}
 }
 

@@ -131,6 +131,10 @@ func (n *node) readTopology(path string) (*layout.Topology, error) {
 
 func (n *node) newTopologyOptions() *core.TopologyOptions {
 	file, _ := n.config.ApplyTopology(nil)
+	var admit func(map[layout.NodeID]bool)
+	if n.self.Role == config.RoleGateway {
+		admit = n.router.peerFilter.enable()
+	}
 	return &core.TopologyOptions{
 		Configured: file.GetTopology(), Stored: n.topology.applied, BindingNumber: n.generations[n.self.ID].GetBindingNumber(), Versions: version.Supported,
 		ListGenerations: func() layout.Generations { return n.router.transport.ListGenerations() },
@@ -138,10 +142,11 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 			n.topology.adopted.Store(topology)
 			sendSignal(n.topology.hasAdopted)
 		},
-		Restart:        func() { sendSignal(n.topology.mayRestart) },
-		OnCorroborated: func() { n.topology.isCorroborated.Store(true) },
-		Discard:        func() { sendSignal(n.topology.mustDiscard) },
-		Submit:         func(submission *gateway.Submission) { n.Submit(0, submission) },
+		Restart:         func() { sendSignal(n.topology.mayRestart) },
+		SetCorroborated: n.topology.isCorroborated.Store,
+		Admit:           admit,
+		Discard:         func() { sendSignal(n.topology.mustDiscard) },
+		Submit:          func(submission *gateway.Submission) { n.Submit(0, submission) },
 		HasDiskProblem: func() bool {
 			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
 				return len(n.stores) == 0 && !p.IsRepaired && (p.Kind == unappliedTopologyProblem || p.Kind == unsavedGenerationProblem) ||

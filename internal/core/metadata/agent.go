@@ -47,8 +47,11 @@ type AgentOptions struct {
 	Restart func()
 	// Discard asks for another process, which starts without the stored topology. It must not block.
 	Discard func()
-	// OnCorroborated, unless it is nil, runs once a quorum has corroborated the topology. It must not block.
-	OnCorroborated func()
+	// SetCorroborated, unless it is nil, gets each change of whether a quorum corroborates the topology. It must not block.
+	SetCorroborated func(isCorroborated bool)
+	// Admit is nil except in a gateway, whose other actors exchange no message with any node until Admit has named it.
+	// Its argument is immutable, and nil stands for all nodes. It must not block.
+	Admit func(map[layout.NodeID]bool)
 	// GetReplicaHistory takes a running group. Submit starts calls at one of the node's gateways.
 	GetReplicaHistory func(layout.GroupID) (history ReplicaHistory, isKnown bool)
 	Submit            func(*gateway.Submission)
@@ -81,6 +84,9 @@ type Agent struct {
 	// See corroboration.go. contradictionTick is 0, or when the leader first lacked some of the current groups.
 	isCorroborated    bool
 	contradictionTick uint64
+	// hasUnsharedCutover lasts from the publication of a cutover until a quorum of the set has this node's topology.
+	hasUnsharedCutover bool
+	admission          admission
 	// hasRefusedCopy makes a member ask the metadata group itself. Its submitter may have restarted with the only copy in the set.
 	hasRefusedCopy bool
 	// See revocation.go.
@@ -132,6 +138,10 @@ func (a *Agent) findMember(node layout.NodeID) int {
 	return slices.IndexFunc(a.members, func(m setMember) bool { return m.node == node })
 }
 
+func (a *Agent) isRecent(m setMember) bool {
+	return m.report != nil && a.tickCount-m.heardTick <= recentTicks
+}
+
 func (a *Agent) send(to layout.NodeID, payload []byte) {
 	a.Outbox.Send(message.Address{Node: to, Port: message.TopologyPort}, payload)
 }
@@ -156,7 +166,7 @@ func (a *Agent) Receive(_ time.Time, m message.Message) {
 		a.publishRevocations()
 	case leadershipChanged:
 		if a.isLeader = event.isLeader; a.isLeader {
-			a.markCorroborated()
+			a.setCorroborated(true)
 		}
 	}
 	switch messageType, reader := m.Open(); messageType {
@@ -176,6 +186,9 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 	m, err := readReportMessage(reader)
 	if err != nil {
 		return
+	}
+	if m.kind == heartbeat {
+		a.detectReturn(from, m.stamp)
 	}
 	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch && (m.kind != submission || a.copiedBytes < maxCopyBytesPerTick) {
 		a.sendCopy(from)
@@ -198,8 +211,10 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 		if m.stamp == a.stamp {
 			a.contradictionTick = 0
 		}
+		a.observeReply(from)
 	case followerReply:
 		a.unansweredCount = 0
+		a.observeReply(from)
 	}
 }
 
@@ -257,6 +272,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 			a.mergeTopology(adopted)
 		}
 	}
+	a.detectIsolation()
 	a.publishRevocations()
 	a.postSettings()
 	a.checkDeletions()
@@ -265,7 +281,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 	// At the first tick no member has heard another, so all five would connect to the metadata group.
 	reports, isSubmitter := []Report{own}, a.tickCount > 1
 	if len(a.members) == 0 {
-		isSubmitter = a.tickCount%unassignedReportTicks == 1 || a.stamp.Epoch == 0
+		isSubmitter = a.tickCount%unassignedReportTicks == 1 || a.stamp.Epoch == 0 || a.isAdmitting()
 	}
 	payload := reportMessage{heartbeat, a.stamp, reports}.encode()
 	for _, m := range a.members {
@@ -273,7 +289,7 @@ func (a *Agent) Flush(now time.Time) time.Time {
 			continue
 		}
 		a.send(m.node, payload)
-		if m.report != nil && a.tickCount-m.heardTick <= recentTicks {
+		if a.isRecent(m) {
 			reports = append(reports, *m.report)
 			isSubmitter = isSubmitter && (m.node > own.Node || m.report.SilentTicks[a.findMember(own.Node)] > recentTicks)
 		}
@@ -305,6 +321,11 @@ func (a *Agent) submitReports(reports []Report) {
 		receivers = []layout.NodeID{a.leader}
 	} else if a.unansweredCount >= discoveryCount {
 		receivers = append(receivers, layout.NodeID(a.Random.IntN(len(a.Topology.Machines))))
+	}
+	for _, member := range a.listUnadmittedMembers() {
+		if !slices.Contains(receivers, member) {
+			receivers = append(receivers, member)
+		}
 	}
 	a.hasLeaderReply, a.unansweredCount = false, a.unansweredCount+1
 	payload := reportMessage{submission, a.stamp, reports}.encode()

@@ -20,26 +20,57 @@ func encodeCopy(topology *layout.Topology, isCorroborated bool) []byte {
 	return append([]byte{byte(message.TopologyCopy)}, topology.EncodeCopy(isCorroborated)...)
 }
 
-// markCorroborated lasts for the process, whose later topologies all pass receiveCopy.
-func (a *Agent) markCorroborated() {
-	if !a.isCorroborated {
-		a.isCorroborated, a.copyPayload = true, encodeCopy(a.Topology, true)
-		if a.OnCorroborated != nil {
-			a.OnCorroborated()
+// setCorroborated also covers the later topologies of the process, which all pass receiveCopy.
+func (a *Agent) setCorroborated(isCorroborated bool) {
+	if a.isCorroborated != isCorroborated {
+		a.isCorroborated, a.copyPayload = isCorroborated, encodeCopy(a.Topology, isCorroborated)
+		if a.SetCorroborated != nil {
+			a.SetCorroborated(isCorroborated)
 		}
 	}
 }
 
-// compareWithSet follows each change of a stamp in the replica set.
-func (a *Agent) compareWithSet() {
+// countRecentMembers includes this node.
+func (a *Agent) countRecentMembers(condition func(*Report) bool) int {
 	count := 1
 	for _, m := range a.members {
-		if m.report != nil && m.report.Stamp == a.stamp {
+		if a.isRecent(m) && condition(m.report) {
 			count++
 		}
 	}
-	if count >= quorumSize {
-		a.markCorroborated()
+	return count
+}
+
+// compareWithSet follows each change of a stamp in the replica set.
+func (a *Agent) compareWithSet() {
+	if a.countRecentMembers(func(r *Report) bool { return r.Stamp == a.stamp }) >= quorumSize {
+		a.hasUnsharedCutover = false
+		a.setCorroborated(true)
+	}
+}
+
+// endCorroboration makes the process earn it again, as after a restart. The others may have returned to older disks without it.
+// A restart would also end its leaderships, so that another node would publish their results.
+func (a *Agent) endCorroboration() {
+	if !a.isLeader && !a.hasUnsharedCutover {
+		a.setCorroborated(false)
+	}
+}
+
+// detectIsolation runs at each tick.
+func (a *Agent) detectIsolation() {
+	if a.countRecentMembers(func(*Report) bool { return true }) < quorumSize {
+		a.endCorroboration()
+	}
+}
+
+// detectReturn precedes the answer to a heartbeat. If its epoch has fallen, the reports of the others may be outdated too.
+func (a *Agent) detectReturn(from layout.NodeID, stamp layout.Stamp) {
+	if index := a.findMember(from); index >= 0 && a.members[index].report != nil && stamp.Epoch < a.members[index].report.Stamp.Epoch {
+		for i := range a.members {
+			a.members[i].report = nil
+		}
+		a.endCorroboration()
 	}
 }
 

@@ -110,6 +110,44 @@ func TestLaggingNodesAdoptGroupsOfQuorum(t *testing.T) {
 	}
 }
 
+func TestMemberThatRunsThroughReturnSpreadsNoGroups(t *testing.T) {
+	for _, running := range []layout.NodeID{3, 7} {
+		// The sets return together after no pause or a long one, or the other set returns first.
+		for _, pauses := range [][2]int{{0, 0}, {5, 0}, {5, 5}} {
+			n, copied := &agentNetwork{now: startTime}, newFixture(2).topology
+			n.startAgents(newMovedTopology(layout.RetiredGroup), originalMembers...)
+			n.runTicks(3)
+			others := slices.DeleteFunc(slices.Clone(originalMembers), func(node layout.NodeID) bool { return node == running })
+			for _, node := range others {
+				n.agents[node] = nil
+			}
+			for i, isOwnSet := range []bool{false, true} {
+				n.runTicks(pauses[i])
+				n.startAgents(copied, slices.DeleteFunc(slices.Clone(others), func(node layout.NodeID) bool {
+					return slices.Contains(listSetMembers(running), node) != isOwnSet
+				})...)
+			}
+			n.runTicks(12)
+			if index := slices.IndexFunc(others, func(node layout.NodeID) bool { return !n.stored[node].HasSameGroups(copied) }); index >= 0 {
+				t.Errorf("pauses of %v ticks: node %d has stored the groups of node %d", pauses, others[index], running)
+			}
+		}
+	}
+}
+
+func TestIsolatedPublisherStillSpreadsItsCutover(t *testing.T) {
+	n, moved := &agentNetwork{now: startTime}, newMovedTopology(layout.RetiredGroup)
+	importing := moved.Clone()
+	importing.Groups[1].State, importing.Groups[2].State, importing.Groups[2].Cutover = layout.ActiveGroup, layout.ImportingGroup, layout.Cutover{}
+	n.startAgents(importing, 7)
+	n.agents[7].Receive(n.now, message.Message{Event: message.CutoverFinished{Layout: moved.GetLayout(n.agents[7].Layout)}})
+	n.runTicks(5)
+	n.startAgents(importing, 5, 6, 8, 9)
+	if n.runTicks(3); !n.stored[5].HasSameGroups(moved) {
+		t.Errorf("node 5 has stored %s, expected the cutover", n.stored[5].Encode())
+	}
+}
+
 func TestQuorumOfLaterDisksRetiresGroupsOfCopyAsExpected(t *testing.T) {
 	n, copied := &agentNetwork{now: startTime}, newFixture(2).topology
 	n.startAgents(copied, originalMembers...)

@@ -80,7 +80,8 @@ func (a *Agent) mayRestart(others []Report) bool {
 // publishCutover sends the topology to every node at once, because the step's slots have no owner until they have it.
 // The reports repair a loss.
 func (a *Agent) publishCutover(finished *layout.Layout) {
-	a.markCorroborated()
+	a.hasUnsharedCutover = true
+	a.setCorroborated(true)
 	if a.mergeTopology(a.Topology.AdoptCutovers(finished)); a.Layout.StepCount < finished.StepCount {
 		return
 	}

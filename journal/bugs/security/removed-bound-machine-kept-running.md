@@ -15,6 +15,16 @@
 - **Symptom:** after a restart it accepted a machine that a spare had replaced, and served its topology.
 - **Cause:** it adopted bindings without saving them, so that an automatic replacement would not cut it off.
 - **Fix:** it saves the table beside the high-water marks, in memory-backed storage, before it processes what follows.
-- **What remains:** after a reboot such a gateway has no storage left, and equals a new one. It accepts the replaced machine until its first handshake with an informed node. That machine has no quorum, so it commits and reads nothing.
-  Refusing unsaved bindings would stop all those gateways at each automatic replacement, until an operator acts. `TestRebootedGatewayWithoutDirectoryForgetsBindingAsExpected` shows it.
 - **Test:** `TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart`. **Cost:** each gateway has a directory in `/dev/shm`, if it can create one.
+
+## The same gateway after a reboot
+
+- **Symptom:** it has no storage left, and equals a new one. Until its first handshake with an informed node, it forwarded requests to the replaced machine and believed the answers. So did any gateway that had been down during the replacement.
+- **Fix:** a gateway's process exchanges only the Agent's messages with a replica set until three of its members have answered its report. A new machine votes only after three other members have its generation,
+  so one of those answers follows a table that fences the old one. Three members of the metadata group admit all nodes, because a binding is committed there.
+  The first report goes to those five anyway. Only if they fail does the gateway ask the other sets, from its second tick on. The previous release answers alike.
+- **Rejected:** refusing unsaved bindings would stop all those gateways at each automatic replacement. Waiting for the metadata leader, or for a corroborated topology, would make checkouts depend on the first order set.
+- **What cannot change:** the gateway completes the TLS handshake with that machine, and may take its copy of the topology, marked as uncorroborated. It has nothing but its cluster file, so it cannot tell that machine from a member that is its only relay.
+  That copy is an earlier epoch of the same history, and later than the file.
+- **Tests:** `TestGatewayAdmitsOnlyReplicaSetsWhoseQuorumHasReplied`, `TestRebootedGatewayWithoutDirectoryUsesOnlyAdmittedPeers`.
+- **Cost:** one atomic load per received message. A gateway that starts while the first order set has no quorum serves about 1 s later, and connects to every member.

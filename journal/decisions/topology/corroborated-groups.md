@@ -11,6 +11,7 @@ copy retired or deleted every group (N117). A lagging node and a node of a clust
 | **Uncorroborated copies are marked, and refused if they would change the groups** | Chosen. The mark is a JSON field that the previous release ignores. |
 
 A process is corroborated once two other members of its set have its stamp, or once it leads the metadata group or publishes a cutover from a log.
+That [ends](../../bugs/topology/later-quorum-retires-copy.md#a-member-that-kept-running) when its set may have returned to older disks.
 Receivers also require that the sender has replicas in their own layout, which excludes the whole new replica set of a given-up resize.
 A node without any topology takes an uncorroborated one after 5 s, since three empty disks in every set would otherwise wait for ever.
 
@@ -31,6 +32,5 @@ therefore stores a deleted group as retired, and keeps running its replica, unti
 The request is the one by which a backup proves an earlier point, so no message or file is new, and the previous release answers it.
 Reading the proof from the closed store at the next start was rejected: the only divergent writes can be in the log.
 
-**Limits.** A member that keeps running through the return stays corroborated, as does a quorum of later disks in one set. The groups then refuse requests as rolled back,
-with their files intact; real processes confirmed that for three later payment disks. Restricting the sources to the metadata group's set would
-help only for the other sets, and would make their reboots wait for that set. A replica that has missed over about 250 elections, or has lost its store just before the deletion, has no proof and stays until its disk is erased.
+**Limits.** [A quorum of later disks](../../bugs/topology/later-quorum-retires-copy.md) in one set is corroborated. The groups then refuse requests as rolled back,
+with their files intact. A replica that has missed over about 250 elections, or has lost its store just before the deletion, has no proof and stays until its disk is erased.

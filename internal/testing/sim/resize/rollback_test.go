@@ -126,3 +126,35 @@ func TestTargetDetectsRollbackOfPeerToBeforeTheCutover(t *testing.T) {
 		})
 	}
 }
+
+// The three later disks are the only evidence of the lost checkouts, so the refusal must outlast them.
+func TestRollbackThatLaterQuorumHasShownOutlastsItsDisks(t *testing.T) {
+	sim.RunResizeScript(t, func(s *sim.Scenario) {
+		s.FinalizeUpgrade()
+		s.ExecuteCheckouts("before", 2)
+		s.ClearFaultsAndWaitForRecovery()
+		copies := map[*sim.Node]sim.DiskImage{}
+		for _, n := range s.Nodes {
+			copies[n] = n.Disk.Clone()
+		}
+		returnToCopies := func(nodes []*sim.Node) {
+			for _, n := range nodes {
+				n.StopProcess(true)
+			}
+			for _, n := range nodes {
+				n.Disk.DiskImage = copies[n].Clone()
+				n.StartProcess()
+			}
+			s.RunFor(10 * time.Second)
+		}
+		s.StartMove(sim.PaymentGroup)
+		s.FinishResize()
+		s.ExecuteCheckouts("lost", 2)
+		s.HasSeveralHistories = true
+		later := s.ListMembers(sim.PaymentGroup)[:layout.QuorumSize]
+		returnToCopies(s.ListOtherNodes(later))
+		requireRefusal(s, s.NewCheckout("lost0", 1))
+		returnToCopies(s.ListMembers(sim.PaymentGroup))
+		requireRefusal(s, s.NewCheckout("lost1", 1))
+	})
+}
