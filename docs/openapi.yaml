@@ -690,7 +690,7 @@ components:
       required: [epoch, cluster_version, machines, groups, settings]
       properties:
         epoch: {type: integer, description: "0 until the node has a committed topology"}
-        uncorroborated: {type: boolean, description: "Present if no quorum has confirmed this node's groups since its start, as on every spare and gateway"}
+        uncorroborated: {type: boolean, description: "Present if no quorum has confirmed this node's groups since it started or was last cut off, as on every spare and gateway"}
         changed_at: {type: string, format: date-time, description: "When the epoch started, from cluster version 2 on"}
         revoked_tokens: {type: array, items: {type: string}, description: "Hashes of the tokens that no node accepts, from cluster version 2 on"}
         cluster_version: {type: integer}

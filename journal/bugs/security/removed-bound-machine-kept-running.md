@@ -26,5 +26,5 @@
 - **Rejected:** refusing unsaved bindings would stop all those gateways at each automatic replacement. Waiting for the metadata leader, or for a corroborated topology, would make checkouts depend on the first order set.
 - **What cannot change:** the gateway completes the TLS handshake with that machine, and may take its copy of the topology, marked as uncorroborated. It has nothing but its cluster file, so it cannot tell that machine from a member that is its only relay.
   That copy is an earlier epoch of the same history, and later than the file.
-- **Tests:** `TestGatewayAdmitsOnlyReplicaSetsWhoseQuorumHasReplied`, `TestRebootedGatewayWithoutDirectoryUsesOnlyAdmittedPeers`.
+- **Tests:** `TestGatewayAdmitsOnlyReplicaSetsWhoseQuorumHasReplied`, `TestRebootedGatewayWithoutDirectoryUsesOnlyAdmittedPeers`, and `TestGatewayThatStartsWithoutMetadataGroupUsesOtherSets` for what must still work.
 - **Cost:** one atomic load per received message. A gateway that starts while the first order set has no quorum serves about 1 s later, and connects to every member.
