@@ -45,7 +45,7 @@ type prepareQueue struct {
 	drainTime time.Duration
 	// isDraining means that debits wait for reservations that have not stalled.
 	isDraining bool
-	// isShared means that a prepare has waited here while it held or awaited another inventory group. The queues then delay
+	// isShared means that a cart has waited here while it held or awaited another inventory group. The queues then delay
 	// each other, so this one's expiries do not wait for other SKUs.
 	isShared bool
 	expiries waitingExpiries
@@ -123,10 +123,15 @@ func (d *decodedPrepare) isExpiry() bool {
 	return d.QueueTimeout > 0 && d.Changes[0].Kind != commit.Purchase
 }
 
+// isSharedCredit reports whether d is a credit with other inventory groups. It never waits, since the buyers there would wait for it.
+func (d *decodedPrepare) isSharedCredit() bool {
+	return d.HasPriority && d.Changes[0].Kind != commit.Purchase
+}
+
 func (q *queuedPrepare) hasPriority() bool { return q.rank < firstOrdinaryRank }
 
 func getRank(pending *pendingPrepare, prepare *decodedPrepare) uint64 {
-	if prepare.HasPriority && prepare.Changes[0].Kind == commit.Purchase {
+	if prepare.HasPriority {
 		return pending.serial
 	}
 	return firstOrdinaryRank + pending.serial
@@ -150,7 +155,7 @@ func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
 // findBlockedChange returns the change for which a prepare with vote must wait, or nil.
 func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *queuedPrepare) *commit.Change {
 	isShort := p.traits.IsShared && vote.Verdict == commit.Contended && vote.IsShortage
-	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
+	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0 || prepare.isSharedCredit()) {
 		return nil
 	}
 	for i := range prepare.Changes {
