@@ -11,6 +11,9 @@
 
 **Test.** The lost leader in `TestQueuedPreparesOfLostCoordinatorTakeNoRestock` (sim).
 
-**Not covered.** If the inventory leader fails within about 2.5 s of the coordinator, its successor cannot know the votes, and all those prepares stay in doubt (`TestEarlyTakeoverReservesRefusedPreparesAsExpected`).
+**The rest, `reserved-refusals`.** If the inventory leader fails within about 2.5 s of the coordinator, its successor cannot know the votes. It need not: no leader accepts debits beyond the stock, so at most the stock at the takeover can commit,
+whichever were refused. The new leader now counts no more than that of its inherited debits (`Reservation.LimitInheritedDebits`), and later restocks are free. Its repeated votes come first, so it accepts an inherited debit only on a row that needs no such limit.
+Logging every refusal at once would have cost an entry per batch of a sell-out, and still left a window. Refused prepares can still cover units that existed at the takeover.
+The tests are `TestEarlyTakeoverReservesRefusedPrepares` (sim) and `TestInheritedDebitsTakeAtMostQuantityAtTakeover`.
 
 **Cost.** One command type in log version 4, and one pass over the pending prepares per second during an outage.

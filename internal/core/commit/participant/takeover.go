@@ -24,6 +24,9 @@ func (p *Participant) reservePending() {
 	for _, pending := range all {
 		p.voteAgain(pending.reservation, p.mustDecode(pending))
 	}
+	for i := 0; i < len(all) && p.traits.IsShared; i++ {
+		all[i].reservation.LimitInheritedDebits()
+	}
 }
 
 // mustDecode returns a result that is valid until its next call.

@@ -12,15 +12,19 @@ import (
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-func TestEarlyTakeoverReservesRefusedPreparesAsExpected(t *testing.T) {
+func TestEarlyTakeoverReservesRefusedPrepares(t *testing.T) {
 	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *sim.Scenario) {
 		s := sim.NewSale(base)
 		sku := restockAfterLostCoordinator(s, 500*time.Millisecond, true)
-		checkout := s.Send(s.NewCart(s.FindName("buyer", 0), sku))
-		s.RunFor(10 * time.Second)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, checkout.Answer == nil, "the restocked units were not for sale while another order group was down")
+		for range 5 {
+			s.Submit(s.NewCart(s.FindName("buyer", 0), sku), 0)
+		}
+		s.RequireAnswers(200 * time.Millisecond)
+		sim.RequireEqual("the number of restocked units sold", s.OutcomeCounts[schema.OK], 5)
+		checkout := s.Send(s.NewCart(s.FindName("last", 0), sku))
+		s.RunFor(time.Second)
+		sim.RequireEqual("whether a buyer of the unit in doubt has an outcome", checkout.Answer != nil, false)
 		s.ClearFaultsAndWaitForRecovery()
-		s.AwaitOutcome(s.Send(s.NewCart(s.FindName("buyer", 0), sku)), schema.OK)
 	})
 }
 

@@ -26,6 +26,7 @@ type Reservation struct {
 	AuthorizationHash uint64
 	// IsAccepted means that this leader's vote is Yes, with Detail. IsLate makes that vote commit.LateYes.
 	IsAccepted, IsLate bool
+	isInherited        bool
 	poolIndex          uint32
 	Detail             []byte
 	// Period is that of commit.Vote.
@@ -115,8 +116,32 @@ func (b *Book) Reserve(r *Reservation, serial uint64) {
 	b.adjustBounds(r, +1)
 }
 
+// LimitInheritedDebits follows a takeover's reservations and votes, for each of them. No leader accepts debits beyond a
+// row's quantity, so whichever of them were refused, no more than that can commit. Later credits are then free.
+func (r *Reservation) LimitInheritedDebits() {
+	r.isInherited = true
+	for _, change := range r.Changes {
+		if row := change.Row; row.debit > row.Quantity && row.IsReadable() && !row.hasOverflowed {
+			row.debit, row.excessDebit = row.Quantity, row.debit-row.Quantity
+		}
+	}
+}
+
+// removeExcessDebits lowers the debits of an aborted r to the units that the other inherited ones cannot take.
+func (r *Reservation) removeExcessDebits() {
+	for i := range r.Changes {
+		if change := &r.Changes[i]; change.IsDebit() {
+			excess := min(change.Row.excessDebit, change.Amount)
+			change.Row.excessDebit, change.Amount = change.Row.excessDebit-excess, change.Amount-excess
+		}
+	}
+}
+
 // Release ends a reservation after the caller has applied its effects, if any. It returns the reads that no longer wait.
 func (b *Book) Release(r *Reservation, isCommit bool) (complete CompletedWaits) {
+	if r.isInherited && !isCommit {
+		r.removeExcessDebits()
+	}
 	b.adjustBounds(r, -1)
 	for i := range r.Changes {
 		var committed *Effect

@@ -91,3 +91,26 @@ func TestCauseVersionChangesIfShortageMayHaveEnded(t *testing.T) {
 		t.Errorf("the versions are %d and %d before a credit, and %d after it", first.CauseVersion, second.CauseVersion, third.CauseVersion)
 	}
 }
+
+func TestInheritedDebitsTakeAtMostQuantityAtTakeover(t *testing.T) {
+	m := timelineModel{quantity: 3}
+	row := m.openRow()
+	for range 4 {
+		m.reserve(row, Effect{commit.Purchase, 2}, 0)
+	}
+	for _, r := range m.reservations {
+		r.LimitInheritedDebits()
+	}
+	m.reserve(row, Effect{commit.Supply, 5}, 0)
+	m.reserve(row, Effect{commit.WriteOff, 1}, 0) // It keeps the row open.
+	for _, test := range []struct {
+		index          int
+		isCommit       bool
+		expectedLowest int64
+	}{{4, true, 5}, {0, false, 5}, {0, true, 5}, {0, false, 5}, {0, false, 6}} {
+		m.release(test.index, test.isCommit)
+		if lowest, _ := row.GetBounds(); lowest != test.expectedLowest {
+			t.Fatalf("the lowest quantity is %d after %+v", lowest, test)
+		}
+	}
+}

@@ -52,6 +52,8 @@ type Row struct {
 	WaitList
 	// An absent row's credit is deposits that would open it.
 	debit, credit, creationCount int64
+	// excessDebit is the part of the inherited debits that debit omits; see Reservation.LimitInheritedDebits.
+	excessDebit int64
 	// hasOverflowed means that the sums may have wrapped, which only the reservations of a takeover can cause.
 	hasOverflowed bool
 	// IsLost means that damage hid the value when the row was opened. Until it is closed, votes and reads are refused.
