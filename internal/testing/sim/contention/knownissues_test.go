@@ -28,9 +28,20 @@ func TestEarlyTakeoverReservesRefusedPrepares(t *testing.T) {
 	})
 }
 
-// The workers send one write at a time for three customers. Small credits keep the accounts and the SKUs nearly empty.
+func TestCheckoutsOfBusyCustomersGetOutcomes(t *testing.T) {
+	runBusyCustomers(t, 300, func(pendingCount int) { sim.RequireEqual("the number of writes without an outcome", pendingCount, 0) })
+}
+
 func TestCheckoutsOfBusyCustomersStarveAsExpected(t *testing.T) {
-	const workerCount, customerCount, skuCount, duration = 600, 3, 4, 5 * time.Second
+	runBusyCustomers(t, 1500, func(pendingCount int) {
+		sim.RequireEqual("whether at most 75 writes have no outcome", pendingCount <= 75, true)
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("at most 75 writes have no outcome"), pendingCount > 0, "%d writes got no outcome without a fault", pendingCount)
+	})
+}
+
+// runBusyCustomers has workers that send one write at a time for three customers. Small credits keep the accounts and the SKUs nearly empty.
+func runBusyCustomers(t *testing.T, workerCount int, check func(pendingCount int)) {
+	const customerCount, skuCount, duration = 3, 4, 5 * time.Second
 	sim.RunScript(t, func(base *sim.Scenario) {
 		s := sim.NewSale(base)
 		getName := func(index int) []byte { return fmt.Append(nil, "busy-", index) }
@@ -69,6 +80,6 @@ func TestCheckoutsOfBusyCustomersStarveAsExpected(t *testing.T) {
 			sendWrite()
 		}
 		s.RunFor(duration + gateway.DefaultTimeout)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, pendingCount > 0, "%d writes got no outcome without a fault", pendingCount)
+		check(pendingCount)
 	})
 }

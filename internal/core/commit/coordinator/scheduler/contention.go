@@ -18,11 +18,15 @@ import (
 // debits that have yielded.
 // For either kind of row, one vote that shows the shortage declines all contended debits.
 
-// maxCreditDelay bounds the wait, since those debits can depend on other rows and other coordinators.
-// All delayed credits then start together: released one by one, they would form the same stream again.
-const maxCreditDelay = 150 * time.Millisecond
+// The wait is bounded, since those debits can depend on other rows and other coordinators. All delayed credits then start
+// together: released one by one, they would form the same stream again.
+const (
+	minCreditDelay, maxCreditDelay = 150 * time.Millisecond, 1500 * time.Millisecond
+	// creditDelayFactor is the number of vote latencies in which carts that yield to each other exhaust a row.
+	creditDelayFactor = 20
+)
 
-// contendedRow has the transactions whose last Contended or Queued vote was for a debit of one row, oldest first.
+// contendedRow has the transactions that have had a Contended or Queued vote for a debit of one row, oldest first.
 type contendedRow struct {
 	hash   uint64
 	group  layout.GroupID
@@ -30,6 +34,8 @@ type contendedRow struct {
 	debits []contendedDebit
 	// maxAmount is at least the largest amount in debits.
 	maxAmount int64
+	// hasRepeatedContention means that a debit has been contended in more than one attempt.
+	hasRepeatedContention bool
 }
 
 type contendedDebit struct {
@@ -38,7 +44,7 @@ type contendedDebit struct {
 }
 
 func (r *contendedRow) hasEnded(debit contendedDebit) bool {
-	return debit.transaction.state == Decided || debit.transaction.contendedRow != r
+	return debit.transaction.state == Decided || !slices.Contains(debit.transaction.contendedRows, r)
 }
 
 // findOldest returns nil if no debit waits any longer.
@@ -80,7 +86,11 @@ func (s *Scheduler) observeShortage(now time.Time, t *Transaction, branch *twoph
 		s.declineDebits(now, row, t, decline, vote.MaxQuantity)
 	}
 	index := slices.IndexFunc(branch.Changes, func(change operation.Change) bool { return bytes.Equal(change.Name, vote.Detail) })
-	if vote.Verdict == commit.No || index < 0 || (row != nil && t.contendedRow == row) {
+	if vote.Verdict == commit.No || index < 0 {
+		return
+	}
+	if slices.Contains(t.contendedRows, row) {
+		row.hasRepeatedContention = true
 		return
 	}
 	change := branch.Changes[index]
@@ -88,7 +98,8 @@ func (s *Scheduler) observeShortage(now time.Time, t *Transaction, branch *twoph
 		row = &contendedRow{hash: s.hasher.HashName(change.Name), group: change.Group, name: change.Name}
 		s.contendedRows.Add(row.hash, row)
 	}
-	t.contendedRow, row.debits, row.maxAmount = row, append(row.debits, contendedDebit{t, change.Amount}), max(row.maxAmount, change.Amount)
+	t.contendedRows = append(t.contendedRows, row)
+	row.debits, row.maxAmount = append(row.debits, contendedDebit{t, change.Amount}), max(row.maxAmount, change.Amount)
 }
 
 // declineDebits uses the vote of voter for the transactions whose request has been waiting from the start of that attempt
@@ -104,7 +115,7 @@ func (s *Scheduler) declineDebits(now time.Time, row *contendedRow, voter *Trans
 		// Concurrent votes cost less than a search of its customer's orders.
 		case t.Plan.HasAuthorization() && (t.attempt == nil || t.attempt.LacksAuthorizationVote()):
 			if t.needsExclusiveAttempt() {
-				t.pendingDecline, t.contendedRow = new(decline), nil
+				t.pendingDecline, t.contendedRows = new(decline), nil
 				t.dropExclusiveAttempt()
 				return true
 			}
@@ -186,11 +197,27 @@ func (s *Scheduler) mustDelayCredit(t *Transaction) bool {
 	})
 }
 
+// mayDelayLonger reports whether t credits a row with debits that no queue protects. The end of a hold has a deadline.
+func (s *Scheduler) mayDelayLonger(t *Transaction) bool {
+	return t.Plan.Spec.Operation != schema.ReleaseHold && slices.ContainsFunc(t.Plan.Changes, func(change operation.Change) bool {
+		row := s.findContendedRow(change.Group, change.Name)
+		return row != nil && row.hasRepeatedContention
+	})
+}
+
 func (s *Scheduler) startDelayedCredits(now time.Time) {
 	delayed := s.delayedCredits
 	s.delayedCredits = nil
+	var firstArrival, firstLongArrival time.Time
 	for _, t := range delayed {
-		if now.Sub(delayed[0].arrivedAt) >= maxCreditDelay {
+		first, delay := &firstArrival, minCreditDelay
+		if s.mayDelayLonger(t) {
+			first, delay = &firstLongArrival, min(max(creditDelayFactor*s.attempts.GetSteadyVoteLatency(), minCreditDelay), maxCreditDelay)
+		}
+		if first.IsZero() {
+			*first = t.arrivedAt
+		}
+		if now.Sub(*first) >= delay {
 			t.retry.Reason = CreditDelayExpired
 		}
 		s.Start(now, t)

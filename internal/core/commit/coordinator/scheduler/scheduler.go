@@ -89,6 +89,9 @@ func (s *Scheduler) Start(now time.Time, t *Transaction) {
 		t.ReleaseAdmission()
 	case s.mustDelayCredit(t):
 		t.state, s.delayedCredits = DelayedBehindDebit, append(s.delayedCredits, t)
+		if now.Sub(t.arrivedAt) >= minCreditDelay {
+			t.ReleaseAdmission()
+		}
 	case s.isBlocked(t):
 		t.state, s.blocked = Blocked, append(s.blocked, t)
 		t.ReleaseAdmission()

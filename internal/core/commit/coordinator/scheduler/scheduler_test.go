@@ -231,10 +231,19 @@ func TestCreditWaitsForEarlierDebitUpToMaxDelay(t *testing.T) {
 	f.receiveVote(debit, payment, newShortage(commit.Contended, "ann", 1))
 	credit := f.startTransaction(schema.Request{Operation: schema.Deposit, Owner: []byte("ann"), Amount: 1})
 	requireState(t, f.startTransaction(schema.Request{Operation: schema.Deposit, Owner: []byte("bob"), Amount: 1}), Running)
-	f.advanceTime(maxCreditDelay - time.Millisecond)
+	f.advanceTime(minCreditDelay - time.Millisecond)
 	requireState(t, credit, DelayedBehindDebit)
 	f.advanceTime(time.Millisecond)
 	requireState(t, credit, Running)
+}
+
+func TestShortageDeclinesCartThatWasLastContendedElsewhere(t *testing.T) {
+	f := newFixture()
+	cart := f.startTransaction(twophasetest.NewCheckout("ann", "b"))
+	f.receiveVote(cart, inventory, newShortage(commit.Queued, "b", 1))
+	f.receiveVote(cart, payment, newShortage(commit.Contended, "ann", 1))
+	f.receiveVote(f.startTransaction(twophasetest.NewCheckout("bob", "b")), inventory, newShortage(commit.No, "b", 0))
+	requireState(t, cart, Decided)
 }
 
 func TestCartThatKeepsLeavingQueueBlocksItsCustomer(t *testing.T) {

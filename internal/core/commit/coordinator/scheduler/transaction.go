@@ -41,7 +41,7 @@ type RetryReason uint8
 const (
 	// NoContention covers the first start, a timeout, and an abort by the coordinator.
 	NoContention RetryReason = iota
-	// CreditDelayExpired means that it has been DelayedBehindDebit for maxCreditDelay.
+	// CreditDelayExpired means that it has been DelayedBehindDebit for as long as it may.
 	CreditDelayExpired
 	// PaymentContendedDuringCount is PaymentContended while its purchases were being counted, whose result it needs first.
 	PaymentContendedDuringCount
@@ -105,7 +105,7 @@ type Transaction struct {
 	arrivalSequence uint64
 	// keyReadSequence is that of the first attempt to start after the last ObserveKeyRead, or 0.
 	keyReadSequence uint64
-	contendedRow    *contendedRow
+	contendedRows   []*contendedRow
 	// pendingDecline is for its next attempt, or nil.
 	pendingDecline *Decline
 	blocker        Blocker
@@ -145,4 +145,4 @@ func (t *Transaction) isReturn() bool {
 }
 
 // IsReusable reports whether the Scheduler will not refer to t after its first attempt has committed.
-func (t *Transaction) IsReusable() bool { return t.contendedRow == nil }
+func (t *Transaction) IsReusable() bool { return t.contendedRows == nil }
