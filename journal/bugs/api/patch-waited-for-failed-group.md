@@ -11,6 +11,9 @@
 **Not fixed.** The response to a patch is the SKU with its exact stock, which is unknown until the failed group returns. Any number could be wrong, so the applied patch gets 503,
 and `PatchSKU` returns `ErrOutcomeUnknown`.
 
+A later review found no fix within the released API. The checkout in doubt may have been acknowledged, so the patch cannot precede it. A 200 without `stock` would be read as a stock of 0 by released clients.
+Waiting for the stock before the patch applies would make the 503 truthful, but no sale could then be stopped during that outage.
+
 **Tests.** `TestAvailabilityHasETagForPatch`, `TestPatchDoesNotWaitForTransactionsInDoubt`. `e2e/testdata/knownissues/applied_patch_waits_for_stock.py` is expected to fail.
 
 **Cost.** Two headers per `availability`, and a second read at nodes of an earlier release.

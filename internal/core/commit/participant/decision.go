@@ -38,7 +38,7 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 
 func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool) {
 	if pending.queued != nil {
-		pending.queued.pending = nil
+		p.observeDecision(pending.queued)
 	}
 	var complete escrow.CompletedWaits
 	if pending.reservation != nil {

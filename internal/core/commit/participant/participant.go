@@ -97,8 +97,9 @@ type leadership struct {
 	// loggedRows is the scratch space of proposeBatch.
 	loggedRows []byte
 	// queues has the values of queuesBySKU, in a deterministic order.
-	queues      []*prepareQueue
-	queuesBySKU map[string]*prepareQueue
+	queues            []*prepareQueue
+	queuesBySKU       map[string]*prepareQueue
+	decisionLatencies decisionLatencies
 	// refusalsProposedAt is the time of the last search for refused prepares.
 	refusalsProposedAt time.Time
 	// stockVerification is nil until the first message.StockQuery.
@@ -137,7 +138,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) {
 	p.leader = &leadership{
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
-		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
+		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{}, decisionLatencies: decisionLatencies{},
 		unconfirmedReads: commit.NewReadQueue(proposer, p.responder, p.serveRead),
 		reconciliation:   reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
 	}

@@ -45,7 +45,7 @@ type pendingPrepare struct {
 	encoded []byte
 	// reservation is nil on a follower, and if this leader refused the prepare.
 	reservation *escrow.Reservation
-	// queued is set while it waits at this leader.
+	// queued is its last wait at this leader, or nil.
 	queued    *queuedPrepare
 	poolIndex uint32
 }

@@ -103,11 +103,11 @@ type queuedPrepare struct {
 	queue       *prepareQueue
 	rank        uint64
 	coordinator layout.GroupID
-	// queuedAt is when it entered its first queue.
-	queuedAt time.Time
+	// queuedAt is when it entered its first queue, and votedAt when it got its final vote.
+	queuedAt, votedAt time.Time
 	// timeout is that of commit.Prepare.QueueTimeout, or 0.
 	timeout time.Duration
-	// isOverdue is set by markOverdueDebits. It is never cleared, so no prepares can move between two queues forever.
+	// isOverdue is set by markOverdueDebits and markSlowDebits. It is never cleared, so no prepares can move between two queues forever.
 	isOverdue bool
 	escrow.Effect
 }
@@ -202,9 +202,14 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 		return q
 	}
 	q.debits.add(pending.queued)
-	index, _ := slices.BinarySearchFunc(q.prepares, pending.queued.rank, func(queued *queuedPrepare, rank uint64) int { return cmp.Compare(queued.rank, rank) })
-	q.prepares = slices.Insert(q.prepares, index, pending.queued)
+	q.prepares = slices.Insert(q.prepares, q.findRank(pending.queued.rank), pending.queued)
 	return q
+}
+
+// findRank returns the index of the first prepare that does not precede rank.
+func (q *prepareQueue) findRank(rank uint64) int {
+	index, _ := slices.BinarySearchFunc(q.prepares, rank, func(queued *queuedPrepare, rank uint64) int { return cmp.Compare(queued.rank, rank) })
+	return index
 }
 
 // advanceQueues sends the votes of all queued prepares that need not wait any longer. Its result is as for Flush.
@@ -257,7 +262,7 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 		for _, queued := range q.prepares {
 			switch {
 			case queued.hasLeft() || !queued.IsDebit() || queued.isOverdue != isOverdue:
-			case now.Sub(queued.queuedAt) >= max(expiryFactor*q.getStallTimeout(), queued.timeout):
+			case now.Sub(queued.queuedAt) >= max(expiryFactor*max(q.getStallTimeout(), p.estimateWait(queued)), queued.timeout):
 				p.dequeuePrepare(queued, true)
 				hasChanged = true
 			case row != nil && mustDebitWait(row, queued, isBehindDebit):
@@ -301,7 +306,10 @@ func (p *Participant) reportStall(q *prepareQueue) {
 // pass from one aborted attempt to the next, for as long as prepares arrive. They stay behind all others, since most then get a No without a retry.
 func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *escrow.Row) {
 	freeQuantity := p.getFreeQuantity(q, row)
-	// A slow generation lengthens no coordinator's timeout. In a shared queue, seniority is what completes a cart.
+	if freeQuantity > 0 {
+		p.markSlowDebits(q, freeQuantity)
+	}
+	// Only its own latency lengthens a coordinator's timeout. In a shared queue, seniority is what completes a cart.
 	overdueAge := commit.MinStallTimeout
 	if q.isShared {
 		overdueAge = q.getStallTimeout()
@@ -314,7 +322,7 @@ func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *esc
 		}
 		switch {
 		case !queued.mayTake(freeQuantity):
-		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, overdueAge):
+		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, max(overdueAge, p.estimateWait(queued))):
 			queued.isOverdue = true
 		default:
 			laterQuantity = min(laterQuantity+queued.Amount, freeQuantity)
@@ -371,7 +379,7 @@ func (p *Participant) declineAtReadPoint(vote *commit.Vote, pending *pendingPrep
 // dequeuePrepare votes again, or moves the prepare to the queue of another SKU. An expired prepare is Contended.
 func (p *Participant) dequeuePrepare(queued *queuedPrepare, isExpired bool) {
 	pending := queued.pending
-	queued.pending, pending.queued = nil, nil
+	queued.pending = nil
 	if pending.id.Term != p.prepares.peekSource(queued.coordinator).term {
 		return // The coordinator's new term aborts it.
 	}
@@ -386,6 +394,7 @@ func (p *Participant) dequeuePrepare(queued *queuedPrepare, isExpired bool) {
 	if pending.reservation != nil {
 		pending.reservation.IsLate, vote.Verdict = true, commit.LateYes
 	}
+	queued.votedAt = p.now
 	view := p.leader.streams[queued.coordinator]
 	view.dequeuedVotes = vote.Append(view.dequeuedVotes)
 }

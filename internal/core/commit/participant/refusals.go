@@ -36,7 +36,7 @@ func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
 	encoded := []byte{command.Refusals}
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
 		for pending := range p.prepares.peekSource(coordinator).pending.listAll() {
-			isRefused := pending.reservation == nil && pending.queued == nil
+			isRefused := pending.reservation == nil && (pending.queued == nil || pending.queued.hasLeft())
 			if (isRefused || failpoint.Active == failpoint.ReleaseOnTimer) && len(encoded) < maxRefusalBytes {
 				encoded = pending.id.Append(codec.AppendUint(encoded, uint64(coordinator)))
 			}

@@ -95,8 +95,15 @@ func TestShortHoldsOverSlowLinksExpireLateAsExpected(t *testing.T) {
 	})
 }
 
+// A generation takes longer than commit.MinStallTimeout here.
+func TestExpiriesOverVerySlowLinksLeaveNoHoldWithoutOutcome(t *testing.T) {
+	runHoldLoad(t, 2, 1, 90*time.Millisecond, func(result holdLoadResult) {
+		sim.RequireEqual("the number of holds without an outcome", result.unansweredCount, 0)
+	})
+}
+
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
-	runHoldLoad(t, 2, 1, 120*time.Millisecond, func(result holdLoadResult) {
+	runHoldLoad(t, 2, 1, 200*time.Millisecond, func(result holdLoadResult) {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
 	})
 }

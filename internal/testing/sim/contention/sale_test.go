@@ -112,15 +112,15 @@ func TestSlowCoordinatorLeavesNoCartWithoutOutcome(t *testing.T) {
 
 func TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected(t *testing.T) {
 	runSale(t, 8*time.Millisecond, 800*time.Millisecond, func(result saleResult) {
-		knownissue.ExpectFailure(t, knownissue.Deterministic, result.getPercentile(80) > time.Second, "the p80 is %v, although only 10%% of the carts have the slow coordinator", result.getPercentile(80))
+		sim.RequireEqual("whether 98% of the carts have an outcome", len(result.latencies) >= result.cartCount*98/100, true)
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("98% of the carts have an outcome"), result.getPercentile(80) > time.Second,
+			"the p80 is %v, although only 10%% of the carts have the slow coordinator", result.getPercentile(80))
 	})
 }
 
-func TestSlowerCoordinatorLeavesCartsWithoutOutcomeAsExpected(t *testing.T) {
+func TestSlowerCoordinatorLeavesCartsWithoutOutcome(t *testing.T) {
 	runSale(t, 8*time.Millisecond, 450*time.Millisecond, func(result saleResult) {
-		missingCount := result.cartCount - len(result.latencies)
-		sim.RequireEqual("whether 98% of the carts have an outcome", missingCount <= result.cartCount/50, true)
-		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("98% of the carts have an outcome"), missingCount > 0 || result.lateExpiryCount > 0,
-			"%d carts got no outcome, and %d expiries were late", missingCount, result.lateExpiryCount)
+		sim.RequireEqual("the number of outcomes", len(result.latencies), result.cartCount)
+		sim.RequireEqual("the number of late expiries", result.lateExpiryCount, 0)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -85,6 +86,17 @@ func TestRefundsFromManyCoordinatorsLeaveRoomForDeclines(t *testing.T) {
 
 // Every reservation outlasts the shortest stall timeout of a queue.
 func TestRefundsOnSlowLinksLeaveRoomForDeclines(t *testing.T) {
+	runRefundsOnSlowLinks(t, 100*time.Millisecond, func(s *sim.Sale, _ int) { s.RequireAnswers(gateway.DefaultTimeout) })
+}
+
+func TestRefundsOnVerySlowLinksStarveDeclinesAsExpected(t *testing.T) {
+	runRefundsOnSlowLinks(t, 200*time.Millisecond, func(s *sim.Sale, requestCount int) {
+		s.RunFor(gateway.DefaultTimeout)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, s.AnsweredCount < requestCount, "%d requests got no outcome without a fault", requestCount-s.AnsweredCount)
+	})
+}
+
+func runRefundsOnSlowLinks(t *testing.T, linkDelay time.Duration, check func(s *sim.Sale, requestCount int)) {
 	const orderGroupCount, refundCount = 16, 400
 	sim.RunScriptOnGroups(t, 2, [3]int{orderGroupCount, 1, 1}, func(base *sim.Scenario) {
 		s := sim.NewSale(base)
@@ -94,7 +106,7 @@ func TestRefundsOnSlowLinksLeaveRoomForDeclines(t *testing.T) {
 			orders = append(orders, s.Submit(s.NewCart(fmt.Append(nil, i), sku), cartInterval))
 		}
 		s.RunFor(time.Second)
-		s.LinkDelay = 100 * time.Millisecond
+		s.LinkDelay = linkDelay
 		s.RunFor(10 * time.Second)
 		for i, order := range orders {
 			record := s.AwaitOutcome(order, schema.OK)
@@ -104,7 +116,7 @@ func TestRefundsOnSlowLinksLeaveRoomForDeclines(t *testing.T) {
 				s.Submit(s.NewCart(fmt.Append(nil, "buyer", i, buyer), sku), 15*time.Millisecond)
 			}
 		}
-		s.RequireAnswers(gateway.DefaultTimeout)
+		check(s, 4*refundCount)
 	})
 }
 
