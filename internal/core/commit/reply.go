@@ -32,6 +32,11 @@ const (
 	// backup or 0, and the digest of its reconcile.SalesScan.
 	StockVerified
 	StockDiffers
+	// RowsLost answers a query of a verification that needs unreadable rows. It continues with the known reconcile.Gaps.
+	RowsLost
+	// PartialPaymentDigest answers a message.PartialSalesQuery, which is a Header, a backup's ID as above, reconcile.Gaps and, for an
+	// inventory group, reconcile.UnitCounts. It continues with those gaps and a digest.
+	PartialPaymentDigest
 )
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.

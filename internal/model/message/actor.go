@@ -46,6 +46,8 @@ const (
 	// replication
 	AppendFragment
 	FragmentReceipt
+	// commit
+	PartialSalesQuery
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -30,6 +30,12 @@ func TestFormatsAreFrozen(t *testing.T) {
 	recorder.AddPayload(values, "StockQuery")
 	l.sendVerificationQuery(newStream(1), reconcile.CommitDigest{})
 	recorder.AddPayload(values, "PaymentDigestQuery")
+	partial := &l.verification.partial
+	partial.gaps = *golden.ListSamples[reconcile.Gaps]()[0]
+	partial.gaps = partial.gaps.Merge(reconcile.Gaps{})
+	partial.scan = new(reconcile.SalesScan).Exclude(partial.gaps)
+	l.sendPartialQuery(newStream(1))
+	recorder.AddPayload(values, "PartialSalesQuery")
 	for _, comparison := range golden.ListSamples[reconcile.Comparison]() {
 		s := newStream(1)
 		s.positions.latest = replication.HistoryPoint{Index: 13, ID: 14, Term: 15}

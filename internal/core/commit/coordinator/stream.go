@@ -38,6 +38,8 @@ type outgoingStream struct {
 	positions streamPositions
 	// paymentDigest is the answer to a message.PaymentDigestQuery, or nil.
 	paymentDigest *reconcile.CommitDigest
+	// isPartialDigestEqual is the result of a payment group's message.PartialSalesQuery, or nil.
+	isPartialDigestEqual *bool
 	// stockStatus is the answer to a message.StockQuery, or 0.
 	stockStatus commit.Status
 	// lostSince is when the participant began to ask for an answered batch, or zero.
@@ -100,6 +102,8 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		if digest := reconcile.ReadCommitDigest(reader); reader.Err() == nil {
 			s.paymentDigest = &digest
 		}
+	case status == commit.RowsLost || status == commit.PartialPaymentDigest:
+		s.receivePartialReply(now, status, reader)
 	case status == commit.StockVerified || status == commit.StockDiffers:
 		s.stockStatus = status
 	case status == commit.Dequeued || status == commit.WitnessRequest:

@@ -30,6 +30,7 @@ type verification struct {
 	startedAt, queryAt time.Time
 	// isProposed is set with either result.
 	isProposed bool
+	partial    partialVerification
 }
 
 // getWriteRefusal returns the answer to every write that has no outcome yet, or schema.OK.
@@ -63,17 +64,21 @@ func (l *leader) verifySales(now time.Time) (wakeAt time.Time) {
 	if isQueryDue {
 		v.queryAt = now.Add(digestQueryInterval)
 		v.scan.Resume()
+		l.resumePartialScan(now)
 	}
 	isComplete, hasDifference := true, false
 	for _, s := range l.streams {
 		switch digest := *v.scan.Digests.GetDigest(s.group); {
 		case s.paymentDigest != nil && v.scan.IsFinished():
 			hasDifference = hasDifference || *s.paymentDigest != digest
+		case s.isPartialDigestEqual != nil:
+			hasDifference = hasDifference || !*s.isPartialDigestEqual
 		case s.stockStatus != 0:
 			hasDifference = hasDifference || s.stockStatus == commit.StockDiffers
 		default:
 			if isComplete = false; isQueryDue && s.IsOpen() {
 				l.sendVerificationQuery(s, digest)
+				l.sendPartialQuery(s)
 			}
 		}
 	}

@@ -177,6 +177,8 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 		p.receiveDigestQuery(m.From, &reader)
 	case message.StockQuery:
 		p.receiveStockQuery(m.From, &reader)
+	case message.PartialSalesQuery:
+		p.receivePartialQuery(m.From, &reader)
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:

@@ -22,6 +22,7 @@ type streamView struct {
 	dequeuedVotes []byte
 	// knownPosition is this group's last position that the coordinator has named, in or after its last opening batch.
 	knownPosition replication.HistoryPoint
+	partialScan   partialChargeScan
 	// scan is for the last message.PaymentDigestQuery, which had scanTerm.
 	scan     *reconcile.SalesScan
 	scanTerm uint64

@@ -22,7 +22,9 @@ type stockVerification struct {
 	// orderDigests is by coordinator. scan is nil until it is complete.
 	orderDigests map[layout.GroupID]reconcile.CommitDigest
 	scan         *reconcile.SalesScan
-	isProposed   bool
+	partial      partialStockVerification
+	// hasDifference keeps the weaker, partial comparison from overriding the other.
+	isProposed, hasDifference bool
 }
 
 // isScannable reports whether the store has every commit of the coordinator's terms before that of header.
@@ -57,6 +59,8 @@ func (p *Participant) receiveDigestQuery(from message.Address, reader *codec.Rea
 	}
 	if view.scan.Resume(); view.scan.IsFinished() {
 		p.sendReply(from, header.Term, 0, commit.PaymentDigest, view.scan.Digests.GetDigest(p.group.ID).Append(nil))
+	} else if view.scan.HasFailed() {
+		p.reportLostRows(from, header, reconcile.Gaps{})
 	}
 }
 
@@ -66,30 +70,55 @@ func (p *Participant) receiveStockQuery(from message.Address, reader *codec.Read
 	if reader.Err() != nil || !p.isScannable(header) {
 		return
 	}
-	if p.isStockVerified {
-		p.sendReply(from, header.Term, 0, commit.StockVerified, nil)
+	v := p.openStockVerification(from, header, backupID)
+	if v == nil {
 		return
 	}
+	if v.orderDigests[header.Group] = digest; len(v.orderDigests) == len(p.layout.ListPeers(p.group.ID)) {
+		if v.scan == nil {
+			v.scan = p.newStockScan(v)
+		}
+		v.scan.Resume()
+	}
+	switch {
+	case v.scan != nil && v.scan.IsFinished():
+		p.finishStockVerification(from, header, reconcile.IsStockConserved(*v.scan.Digests.GetDigest(p.group.ID), maps.Values(v.orderDigests)))
+	case v.scan != nil && v.scan.HasFailed(), v.scan == nil && len(v.partial.units) > 0: // Every coordinator must then send a partial query.
+		p.reportLostRows(from, header, reconcile.Gaps{})
+	}
+}
+
+// openStockVerification returns nil if a query needs no further answer.
+func (p *Participant) openStockVerification(from message.Address, header commit.Header, backupID uint64) *stockVerification {
+	if p.isStockVerified {
+		p.sendReply(from, header.Term, 0, commit.StockVerified, nil)
+		return nil
+	}
 	if backupID != p.maintainer.BackupID {
-		return
+		return nil
 	}
 	v := p.leader.stockVerification
 	if v == nil || v.backupID != backupID {
 		v = &stockVerification{backupID: backupID, orderDigests: map[layout.GroupID]reconcile.CommitDigest{}}
+		v.partial.gaps, v.partial.units = map[layout.GroupID]reconcile.Gaps{}, map[layout.GroupID]*reconcile.UnitCounts{}
 		p.leader.stockVerification = v
 	}
-	if v.orderDigests[header.Group] = digest; v.isProposed || len(v.orderDigests) < len(p.layout.ListPeers(p.group.ID)) {
-		return
+	if v.isProposed {
+		return nil
 	}
-	if v.scan == nil {
-		v.scan = reconcile.NewStockScan(p.layout, decodeRow, p.newScanReader(func() bool { return p.leader.stockVerification == v }))
-	}
-	switch v.scan.Resume(); {
-	case !v.scan.IsFinished():
-	case reconcile.IsStockConserved(*v.scan.Digests.GetDigest(p.group.ID), maps.Values(v.orderDigests)):
+	return v
+}
+
+func (p *Participant) newStockScan(v *stockVerification) *reconcile.SalesScan {
+	return reconcile.NewStockScan(p.layout, decodeRow, p.newScanReader(func() bool { return p.leader.stockVerification == v }))
+}
+
+func (p *Participant) finishStockVerification(from message.Address, header commit.Header, isMatch bool) {
+	if v := p.leader.stockVerification; isMatch && !v.hasDifference {
 		v.isProposed = true
 		p.leader.proposer.Propose([]byte{command.StockVerified})
-	default:
+	} else {
+		v.hasDifference = true
 		p.sendReply(from, header.Term, 0, commit.StockDiffers, nil)
 	}
 }

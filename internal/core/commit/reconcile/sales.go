@@ -25,12 +25,14 @@ type StartReadFunc func(read func(state.Reader), done func(isComplete bool))
 // SalesScan computes digests of sales and refunds, by participant. It covers the attempts of the terms before one, so it
 // can run beside other writes once those are resolved. The digest of an inventory group is a weighted sum; see addUnits.
 type SalesScan struct {
-	Digests   PeerDigests
+	Digests PeerDigests
+	// Partial is nil unless the scan continues after damage; see partialsales.go.
+	Partial   *PartialResult
 	layout    *layout.Layout
 	startRead StartReadFunc
 	// ranges has what remains to be read.
-	ranges    []scanRange
-	isReading bool
+	ranges               []scanRange
+	isReading, hasFailed bool
 }
 
 type scanRange struct {
@@ -44,24 +46,32 @@ type scanRange struct {
 type scanPage struct {
 	layout  *layout.Layout
 	digests PeerDigests
+	partial *PartialResult
 	// refundedOrders have yet to be read, because the refunds of earlier releases have no lines.
 	refundedOrders []schema.OrderID
 	request        schema.Request
 }
 
 func (p *scanPage) addPayment(order schema.OrderID, isRefund bool) {
+	if p.partial != nil && p.partial.Excluded.containsOrder(order) {
+		return
+	}
 	p.digests.GetDigest(p.layout.FindGroup(layout.Payment, order.Slot)).addHash(schema.HashPayment(order, isRefund))
 }
 
 // addUnits weights each SKU by an odd number, so that a difference in only one SKU always changes the sum modulo 2^53.
 func (p *scanPage) addUnits(sku []byte, unitCount int64) {
-	p.digests.GetDigest(p.layout.FindGroup(layout.Inventory, layout.HashSlot(sku))).Checksum += (xxh3.Hash(sku) | 1) * uint64(unitCount)
+	if group := p.layout.FindGroup(layout.Inventory, layout.HashSlot(sku)); p.partial != nil {
+		p.partial.addUnits(group, sku, unitCount)
+	} else {
+		p.digests.GetDigest(group).Checksum += (xxh3.Hash(sku) | 1) * uint64(unitCount)
+	}
 }
 
-func (p *scanPage) subtractLines(order *schema.Record) {
+func (p *scanPage) addLines(order *schema.Record, sign int64) {
 	_ = p.request.Decode(order.Request) // As in NewOrderScan.
 	for _, line := range p.request.Cart.Lines {
-		p.addUnits(line.SKU, -line.Quantity)
+		p.addUnits(line.SKU, sign*line.Quantity)
 	}
 }
 
@@ -125,7 +135,7 @@ func NewStockScan(l *layout.Layout, decodeValue func(*schema.Row, []byte), start
 	addSKU := func(page *scanPage, sku, value []byte) {
 		var row schema.Row
 		decodeValue(&row, value)
-		page.addUnits(sku, row.Supplied-row.WrittenOff-row.Quantity)
+		page.addUnits(sku, (row.Supplied-row.WrittenOff-row.Quantity)&schema.MaxAmount)
 	}
 	return &SalesScan{layout: l, startRead: startRead, ranges: []scanRange{{state.Rows, nil, nil, addSKU}}}
 }
@@ -141,6 +151,9 @@ func IsStockConserved(stock CommitDigest, orders iter.Seq[CommitDigest]) bool {
 // IsFinished reports whether Digests is complete.
 func (s *SalesScan) IsFinished() bool { return len(s.ranges) == 0 }
 
+// HasFailed reports whether the last read that has ended needed damaged data.
+func (s *SalesScan) HasFailed() bool { return s.hasFailed }
+
 // Resume starts the scan, or repeats a read that needed damaged data. The scan then continues by itself.
 func (s *SalesScan) Resume() {
 	if s.isReading || s.IsFinished() {
@@ -148,15 +161,22 @@ func (s *SalesScan) Resume() {
 	}
 	s.isReading = true
 	l, remaining := s.layout, s.ranges[0]
-	var page PeerDigests
+	var excluded *Gaps
+	if s.Partial != nil {
+		excluded = &s.Partial.Excluded
+	}
+	var page scanPage
 	var next []byte
-	s.startRead(func(reader state.Reader) { page, next = remaining.readPage(reader, l) }, func(isComplete bool) {
-		if s.isReading = false; !isComplete {
+	s.startRead(func(reader state.Reader) { page, next = remaining.readPage(reader, l, excluded) }, func(isComplete bool) {
+		if s.isReading, s.hasFailed = false, !isComplete; s.hasFailed {
 			return
 		}
-		for group, digest := range page.byGroup {
+		for group, digest := range page.digests.byGroup {
 			sum := s.Digests.GetDigest(layout.GroupID(group))
 			sum.Count, sum.Checksum = sum.Count+digest.Count, sum.Checksum+digest.Checksum
+		}
+		if s.Partial != nil {
+			s.Partial.addPage(page.partial)
 		}
 		if s.ranges[0].start = next; next == nil {
 			s.ranges = s.ranges[1:]
@@ -165,10 +185,11 @@ func (s *SalesScan) Resume() {
 	})
 }
 
-// readPage returns the key at which to continue, or nil at the end of the range.
-func (r scanRange) readPage(reader state.Reader, l *layout.Layout) (digests PeerDigests, next []byte) {
-	page, rowCount := scanPage{layout: l}, 0
-	reader.Scan(r.table, r.start, func(key, value []byte) bool {
+// readPage returns the key at which to continue, or nil at the end of the range. excluded is nil unless the scan is partial.
+func (r scanRange) readPage(reader state.Reader, l *layout.Layout, excluded *Gaps) (page scanPage, next []byte) {
+	page.layout = l
+	rowCount := 0
+	visit := func(key, value []byte) bool {
 		if r.end != nil && bytes.Compare(key, r.end) >= 0 {
 			return false
 		}
@@ -178,12 +199,26 @@ func (r scanRange) readPage(reader state.Reader, l *layout.Layout) (digests Peer
 		}
 		r.addRow(&page, key, value)
 		return true
-	})
+	}
+	if excluded == nil {
+		reader.Scan(r.table, r.start, visit)
+	} else {
+		page.partial = &PartialResult{Excluded: *excluded}
+		scanAroundDamage(reader, r.table, r.start, r.end, visit, func(first, last []byte) { page.partial.addGap(r.table, first, last) })
+	}
 	for _, id := range page.refundedOrders {
-		if value := index.GetRow(reader, state.Outcomes, id.AppendKey(nil)); value != nil {
-			order, _ := schema.DecodeRecord(value) // As in NewOrderScan.
-			page.subtractLines(&order)
+		key := id.AppendKey(nil)
+		subtractLines := func() {
+			if value := index.GetRow(reader, state.Outcomes, key); value != nil {
+				order, _ := schema.DecodeRecord(value) // As in NewOrderScan.
+				page.addLines(&order, -1)
+			}
+		}
+		if excluded == nil {
+			subtractLines()
+		} else if !state.SkipDamage(reader).ReadIfIntact(subtractLines) {
+			page.partial.addGap(state.Outcomes, key, key)
 		}
 	}
-	return page.digests, next
+	return page, next
 }

@@ -42,6 +42,9 @@ func (s *testStores) addWrite(term uint64, request schema.Request, code schema.C
 	coordinator, payments := s.layout.FindGroup(layout.Order, id.Slot), s.byGroup[s.layout.FindGroup(layout.Payment, id.Slot)]
 	if record := (schema.Record{Attempt: id.Attempt, Code: code, Request: request.Append(nil)}); stored.hasOrder {
 		s.byGroup[coordinator].Put(state.Outcomes, index.AppendRowKey(nil, request.Owner, id.Attempt, s.isRestored), record.Append(nil))
+		if request.Operation == schema.Refund {
+			index.NewWriter(s.byGroup[coordinator].Put, 1).AddRefund(schema.RefundRow{Order: request.Order, Attempt: id.Attempt})
+		}
 	}
 	if charge := (schema.Charge{Attempt: id.Attempt, Customer: request.Owner}); stored.hasPayment && request.Operation == schema.Checkout {
 		payments.Put(state.Charges, id.Attempt.AppendKey(index.AppendCoordinatorPrefix(nil, coordinator)), charge.Append(nil))
