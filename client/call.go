@@ -185,7 +185,7 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 		return
 	}
 	if !isShed && c.attemptCount <= maxFailoverCount && (isDeposed || c.node.getHealth() != healthy) {
-		if target := c.client.selectTarget(c.group, c.node); target.getHealth() == healthy {
+		if target := c.client.selectTarget(c.group, c.node, c.isBatchItem); target.getHealth() == healthy {
 			c.startAttempt(target)
 			return
 		}
@@ -310,7 +310,7 @@ func (c *Client) perform(ctx context.Context, r *request) (*blockingCall, error)
 	b := blockingCallPool.Get().(*blockingCall) //nolint:errcheck // The pool holds one type.
 	b.initialize(ctx, c, r)
 	b.receiver = &b.future
-	b.startAttempt(c.selectTarget(b.group, nil))
+	b.startAttempt(c.selectTarget(b.group, nil, false))
 	select {
 	case <-b.done:
 	case <-ctx.Done():

@@ -152,7 +152,7 @@ func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBa
 	case endpoint != nil && r.group == &c.unrouted:
 		target = endpoint
 	default:
-		target = c.selectTarget(r.group, nil)
+		target = c.selectTarget(r.group, nil, isBatchItem)
 	}
 	var err error
 	collection := "/checkouts"

@@ -289,6 +289,32 @@ func TestCallsMoveToNewLeaderOnlyAfterItIsConnected(t *testing.T) {
 	waitForServingNode(t, c, successor)
 }
 
+func TestBatchesStayAtLeaderThatLacksConnections(t *testing.T) {
+	const checkoutCount = 5000
+	cluster := startFakeCluster(t, 2)
+	leader := cluster.nodes[0]
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL}, AttemptTimeout: time.Hour, DisableHTTP2: true, MaxConnections: 4, BatchSize: 50})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	leader.isStalled.Store(true)
+	var replyCount, followerCount atomic.Int64
+	for range checkoutCount {
+		c.Submit(&client.Submission{Request: newCheckout("key"), OnReply: func(reply client.Reply) {
+			if !strings.Contains(string(reply.Body), leader.name) {
+				followerCount.Add(1)
+			}
+			replyCount.Add(1)
+		}})
+	}
+	leader.resume()
+	waitForCount(t, &replyCount, checkoutCount)
+	if count := followerCount.Load(); count > 0 {
+		t.Errorf("the leader did not answer %d of %d checkouts", count, checkoutCount)
+	}
+}
+
 func TestClientFollowsGroupToReplacedMachines(t *testing.T) {
 	cluster := startFakeCluster(t, 11)
 	gateway, old, replacements := cluster.nodes[0], cluster.nodes[1:6], cluster.nodes[6:]

@@ -139,7 +139,7 @@ func (c *Client) getProbePath() string {
 func (c *Client) retryCalls(now time.Duration, group *replicaGroup, activeCount int, isClosed bool) {
 	retried, ended := group.budget.TakeCalls(now, activeCount, isClosed)
 	for _, call := range retried {
-		call.startAttempt(c.selectTarget(group, call.node))
+		call.startAttempt(c.selectTarget(group, call.node, call.isBatchItem))
 	}
 	if len(ended) > 0 {
 		// An overload ends thousands of calls per tick, whose errors and callbacks must not delay the next tick.

@@ -71,7 +71,7 @@ func (c *Client) SubmitRead(r *Read) {
 	}
 	r.call.initialize(context.Background(), c, &request)
 	r.call.receiver, r.call.exchange.HandlerHint = r, cpucache.NewClosureHint(r.OnReply)
-	r.call.startAttempt(c.selectTarget(r.call.group, nil))
+	r.call.startAttempt(c.selectTarget(r.call.group, nil, false))
 }
 
 // buildReadRequest overwrites buffer with the request's path.

@@ -14,6 +14,8 @@ const (
 	// maxCandidateCount bounds the cost of a selection while most nodes of a large cluster are down.
 	maxCandidateCount = 32
 	fallbackCount     = 4
+	// handshakeCallCount forwarded calls cost a leader about as much as a handshake.
+	handshakeCallCount = 20
 )
 
 // processOffset differs between the processes that use a cluster.
@@ -21,7 +23,7 @@ var processOffset = rand.IntN(1 << 16)
 
 // selectTarget returns the node for an attempt. failed is the previous attempt's node, or nil. A healthy leader also
 // gets the retries, since another node would only forward them to it.
-func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
+func (c *Client) selectTarget(group *replicaGroup, failed *node, isBatchItem bool) *node {
 	leader := group.leader.Load()
 	if leader == nil {
 		return c.selectEndpoint(failed)
@@ -32,7 +34,12 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 		}
 	}
 	if leader.isUsable(healthy) {
-		return group.selectByBacklog(group.selectByLoad(leader))
+		preferred := group.selectByLoad(leader)
+		if isBatchItem && c.getBatchLimit() > handshakeCallCount {
+			// A batch costs more than its connection, and each further gateway would accept a flood of its own.
+			return preferred
+		}
+		return group.selectByBacklog(preferred)
 	}
 	group.refreshes.request()
 	if follower := group.selectFollower(failed); follower != nil {
@@ -75,7 +82,7 @@ func (g *replicaGroup) selectByLoad(leader *node) *node {
 }
 
 // selectByBacklog returns preferred or, while calls wait for a connection to it, a member at which fewer wait.
-// HTTP/1.1 needs a connection per call in progress, and a leader spends more on a handshake than on twenty forwarded calls.
+// HTTP/1.1 needs a connection per call in progress, and a leader spends more on a handshake than on a forwarded call.
 func (g *replicaGroup) selectByBacklog(preferred *node) *node {
 	backlog := preferred.host.GetBacklog()
 	if backlog == 0 {

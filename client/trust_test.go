@@ -13,11 +13,11 @@ func TestExpiredTrustDivertsCallsOnlyFromIdleLeader(t *testing.T) {
 	c := &Client{endpoints: []*node{endpoint}}
 	c.routes.Store(new(routeTable))
 	group.leader.Store(leader)
-	if c.selectTarget(group, nil) != endpoint {
+	if c.selectTarget(group, nil, false) != endpoint {
 		t.Error("an idle client's call does not start at the endpoint")
 	}
 	leader.recordAnswer(httpclient.Now() + time.Minute) // No delay of the test makes this answer old.
-	if c.selectTarget(group, nil) != leader {
+	if c.selectTarget(group, nil, false) != leader {
 		t.Error("a call does not start at the leader that answers")
 	}
 }

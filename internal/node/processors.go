@@ -1,6 +1,11 @@
 package node
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
+)
 
 const (
 	// oversubscription lets a busy node use more than its even share of a machine's cores, as one that leads all its groups must.
@@ -18,8 +23,20 @@ func (n *node) createLoops() (err error) {
 	if err != nil {
 		return err
 	}
+	n.router.scheduler.HasContendedCores = n.newContentionSensor()
 	// A Loop's thread keeps its processor while it waits, and the garbage collector takes a quarter of all processors.
 	threadCount := min(n.router.scheduler.CountLoops(), n.coreCount)
 	runtime.GOMAXPROCS((threadCount + max(n.coreCount/3, minSpareProcessorCount)) * 4 / 3)
 	return nil
+}
+
+// newContentionSensor returns the value of eventloop.Scheduler.HasContendedCores.
+func (n *node) newContentionSensor() func(now time.Time) bool {
+	sensors := liveness.Sensors{ReadCPUTime: readCPUTime, ReadRunQueueTime: n.selectRunQueueClock(), CoreCount: availableCoreCount}
+	if sensors.ReadRunQueueTime == nil {
+		return nil
+	}
+	sensors.ReadIdleTime, _ = openIdleClock()
+	var meter liveness.ContentionMeter
+	return func(now time.Time) bool { return meter.IsContended(now, &sensors) }
 }

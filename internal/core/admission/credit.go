@@ -34,6 +34,9 @@ const (
 // Latency alone never turns it on, because a stall, a distant leader and a contended row have that too. Nor does a request
 // that has waited for a row change it, since a lower limit would only leave the leader idle.
 type Credit struct {
+	// HasBatches lowers the target to serviceTime, because a batch is answered only with its slowest item.
+	HasBatches bool
+
 	pendingWork Work
 	// limit is 0, or applies from limitedAt until limitedUntil. Earlier requests do not change it.
 	limit                   Work
@@ -130,8 +133,12 @@ func (c *Credit) adjustLimit(now time.Time, work Work, age time.Duration, isAnsw
 }
 
 func (c *Credit) getAnswerGain(now time.Time, latency time.Duration) float64 {
-	// A small limit tolerates up to twice the latency, since a starved node is slow at any load.
-	target := float64(targetLatency) * min(max(float64(smallLimit)/float64(c.limit), 1), 2)
+	minTarget := targetLatency
+	if c.HasBatches {
+		minTarget = serviceTime
+	}
+	// A small limit tolerates up to twice targetLatency, since a starved node is slow at any load.
+	target := max(float64(minTarget), float64(targetLatency)*min(float64(smallLimit)/float64(c.limit), 2))
 	gain := max(target/float64(latency+1)-1, minGain)
 	if now.Sub(c.refusedAt) < refusalMemory {
 		return min(gain, maxRefusedGain+float64(minCredit)/float64(c.limit)) // The additive part equalizes the gateways' shares.

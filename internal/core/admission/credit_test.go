@@ -85,6 +85,13 @@ func TestLimitSettlesAtTargetLatency(t *testing.T) {
 	}
 }
 
+func TestLimitOfBatchesSettlesAtServiceTime(t *testing.T) {
+	credit := Credit{HasBatches: true}
+	if latency := runSaturatedCredit(&credit, 10*time.Millisecond, 8<<20); (latency - serviceTime).Abs() > serviceTime/10 {
+		t.Errorf("the latency is %v, expected %v", latency, serviceTime)
+	}
+}
+
 func TestLimitWithoutTimelyAnswersEnds(t *testing.T) {
 	var credit Credit
 	if runSaturatedCredit(&credit, ClientTimeout+serviceTime, 8<<20); credit.limit != 0 {

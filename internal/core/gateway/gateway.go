@@ -127,6 +127,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 		callQueue: callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
 	}
 	g.setLayout(l)
+	g.getCredit(admission.Batch, 0).HasBatches = true
 	return g
 }
 

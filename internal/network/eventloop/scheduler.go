@@ -13,6 +13,9 @@ import (
 
 // Scheduler owns Loops and their threads. A running thread keeps a processor, so GOMAXPROCS must exceed the number of threads.
 type Scheduler struct {
+	// HasContendedCores may be nil. It belongs to the primary Loop, whose thread calls it during long iterations.
+	HasContendedCores func(now time.Time) bool
+
 	loops []*Loop
 	// threads has as many as loops, though most are not running. The first is the shared one.
 	threads     []*thread

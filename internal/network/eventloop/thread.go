@@ -101,6 +101,10 @@ func (t *thread) servePrimaryLoop() {
 	if t.now.Sub(t.primaryServedAt) < maxPrimaryDelay || !t.isShared() {
 		return
 	}
+	// On contended cores the receivers wait for a core anyway, and smaller batches cost capacity.
+	if hasContendedCores := t.scheduler.HasContendedCores; hasContendedCores != nil && hasContendedCores(t.now) {
+		return
+	}
 	count := 1
 	for count < len(t.loops) && t.loops[count].class == placement.Attached {
 		count++

@@ -19,6 +19,7 @@ In a trace at 30,000/s, each hop between two nodes now takes 1.3 to 1.8 ms, and 
 
 **Cost.** A busy order node makes 3,400 peer writes per second instead of 1,700. The wrong guess was that holding responses back would recover that time: it saved nothing measurable.
 With all ten nodes on two cores at 28,000/s, and on four at 15,000/s, neither the latency nor the CPU time changed.
+Under overload on those two cores it [cost a fifth of the commits](../../bugs/overload/goodput-fell-on-shared-cores.md), so it is off while other nodes saturate the cores.
 
 The failure detector now sees short iterations on a busy single thread, as it does on a node with several. It excuses less latency there, and the probes have less.
 

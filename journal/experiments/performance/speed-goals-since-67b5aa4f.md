@@ -37,7 +37,7 @@ An independent tester (a model) had measured 118 and 393 ms for the release at 3
 | Commits per second | 65,000, 61,000, 62,000 | **39,000, 54,000, 45,000** |
 | Median of a 429, ms | 24, 72, 36 | 129, 54, 82 |
 
-The search steps by a factor of 1.4, and sets the load too, so only the commits compare. **They are a quarter lower, and the cause is not known.** 844b81a2 and c5467e0d had about 50,000/s on other hosts.
+The search steps by a factor of 1.4, and sets the load too, so only the commits compare. **They are a quarter lower,** for [causes that were found later](../../bugs/overload/goodput-fell-on-shared-cores.md). 844b81a2 and c5467e0d had about 50,000/s on other hosts.
 
 The development machine could not tell the builds apart. With `--capacity 55000`, and the first two runs of each beside another run, the shares were 144%, 0.3% and about 90% for the release, 21%, 61% and about 90% for 4b6847b0, and 22%, 86% and about 35% for 285b82f8.
 In `perf` of those third runs, the last had twice the time in epoll and in the scheduler's system calls. That points to [serving Raft between steps](../../decisions/performance/raft-between-steps.md) on shared cores, but that run had also collapsed, and 4b6847b0 was not timed on the quiet machine.

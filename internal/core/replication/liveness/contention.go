@@ -13,26 +13,29 @@ const (
 	maxContendedEvidence = 10 * time.Millisecond
 )
 
-// contentionMeter tells whether a late node on this machine may be waiting for a core, or be in a long iteration.
-// A sudden overload can silence a leader before it has reported any load. One that has stopped leaves its cores idle.
-type contentionMeter struct {
+// ContentionMeter tells whether the nodes of this machine wait for cores. Its zero value is ready for use.
+type ContentionMeter struct {
 	sampledAt         time.Time
 	idleTime, cpuTime time.Duration
 	isContended       bool
 }
 
-// isContended reads the machine's counters, so it is called only while evidence against a member grows.
-func (m *Monitor) isContended() bool {
-	c, sensors := &m.contention, &m.sensors
+// IsContended reads the machine's counters, at most once per contentionWindow.
+func (c *ContentionMeter) IsContended(now time.Time, sensors *Sensors) bool {
 	if sensors.ReadRunQueueTime == nil || sensors.ReadIdleTime == nil {
 		return false
 	}
-	if elapsed := m.tickedAt.Sub(c.sampledAt); elapsed >= contentionWindow {
+	if elapsed := now.Sub(c.sampledAt); elapsed >= contentionWindow {
 		idleTime, cpuTime := sensors.ReadIdleTime(), sensors.ReadCPUTime()
 		busyShare := 1 - float64(idleTime-c.idleTime)/float64(elapsed)
 		ownShare := float64(cpuTime-c.cpuTime) / float64(elapsed) / float64(sensors.CoreCount)
 		c.isContended = elapsed < maxAllowance && busyShare > minContendedShare && busyShare-ownShare > minForeignShare
-		c.sampledAt, c.idleTime, c.cpuTime = m.tickedAt, idleTime, cpuTime
+		c.sampledAt, c.idleTime, c.cpuTime = now, idleTime, cpuTime
 	}
 	return c.isContended
 }
+
+// isContended tells whether a late node on this machine may be waiting for a core, or be in a long iteration.
+// A sudden overload can silence a leader before it has reported any load. One that has stopped leaves its cores idle.
+// It is called only while evidence against a member grows.
+func (m *Monitor) isContended() bool { return m.contention.IsContended(m.tickedAt, &m.sensors) }

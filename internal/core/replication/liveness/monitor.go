@@ -45,7 +45,7 @@ type Monitor struct {
 	startedAt  time.Time
 	load       loadMeter
 	sync       syncMeter
-	contention contentionMeter
+	contention ContentionMeter
 }
 
 // NewMonitor takes a value that no other process of the node has had.
