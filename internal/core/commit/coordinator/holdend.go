@@ -30,6 +30,11 @@ func (l *leader) abortInvalidHoldEnd(a *attempt) {
 	}
 }
 
+// IsLateCheckout implements scheduler.Host.
+func (l *leader) IsLateCheckout(now time.Time, t *scheduler.Transaction) bool {
+	return t.Plan.HoldExpiry != 0 && t.Plan.IsLateCheckout(l.timestamps.PeekTimestamp(now))
+}
+
 // checkExpiry returns nil unless a release at timestamp would be stored as an expiry that the members' clocks have yet to confirm.
 func (l *leader) checkExpiry(plan *operation.Plan, timestamp int64) *boundaryWait {
 	if hold, _ := schema.PeekHold(plan.Request); timestamp >= hold.ExpiresAt && l.clock.ConfirmTime(hold.ExpiresAt) < hold.ExpiresAt {

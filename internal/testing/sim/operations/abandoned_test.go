@@ -136,3 +136,19 @@ func TestHoldLimitIsNotStoredAfterDisconnect(t *testing.T) {
 		})
 	}
 }
+
+func TestParkedCheckoutDoesNotDelayExpiryOfItsHold(t *testing.T) {
+	const failedPaymentGroup = 3
+	sim.RunScriptOnGroups(t, 1, [3]int{1, 1, 2}, func(s *sim.Scenario) {
+		hold := s.NewHold("hold", 1, 3)
+		hold.Owner = s.FindName("customer", failedPaymentGroup)
+		view := s.AwaitHold(s.NewOwnedRequest(layout.Order, hold.Request))
+		s.Network.Intercept = func(m message.Message) bool { return sim.IsBatchFor(m, failedPaymentGroup) }
+		s.RunFor(1500 * time.Millisecond)
+		checkout := s.Send(s.NewHoldCheckout("parked", view))
+		s.RunFor(2 * time.Second)
+		s.RequireHoldStatus(view, schema.HoldExpired)
+		s.Network.Intercept = nil
+		s.AwaitOutcome(checkout, schema.HoldNotActive)
+	})
+}

@@ -85,8 +85,13 @@ func (t *Transaction) IsAbandoned(now time.Time) bool { return now.Sub(t.deadlin
 
 // expireIfAbandoned takes a transaction that has no attempt, and reports whether it is Decided. One that can block other
 // requests gets no resendGracePeriod. If its client still waits, the gateway's next copy starts a new transaction.
+// A late checkout ends even before its deadline, because its hold's expiry waits for its lock.
 func (s *Scheduler) expireIfAbandoned(now time.Time, t *Transaction) bool {
-	if t.state != Decided && t.IsPastDeadline(now) && (t.Plan.Spec.LocksOrder || t.isKeyAwaited || t.IsAbandoned(now)) && !s.IsExpiryPaused {
+	if t.state == Decided || s.IsExpiryPaused {
+		return t.state == Decided
+	}
+	locksOrder := t.Plan.Spec.LocksOrder
+	if t.IsPastDeadline(now) && (locksOrder || t.isKeyAwaited || t.IsAbandoned(now)) || locksOrder && s.host.IsLateCheckout(now, t) {
 		t.state = Decided
 		s.host.ExpireTransaction(t)
 	}

@@ -31,6 +31,8 @@ type Host interface {
 	AddAttempt(now time.Time, t *Transaction) *twophase.Attempt
 	// CanIssueTimestamp reports whether a new attempt would get a current timestamp.
 	CanIssueTimestamp(now time.Time) bool
+	// IsLateCheckout reports whether the hold of t is due, so that t can no longer commit.
+	IsLateCheckout(now time.Time, t *Transaction) bool
 	// ConcludeAttempt calls ObserveConclusion, and concludes and advances a.
 	ConcludeAttempt(now time.Time, a *twophase.Attempt, code schema.Code)
 	// ExpireTransaction ends a Decided transaction that has no attempt, without an outcome.

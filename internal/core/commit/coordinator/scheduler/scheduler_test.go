@@ -42,7 +42,8 @@ func (f *fixture) AddAttempt(now time.Time, t *Transaction) *twophase.Attempt {
 	return a
 }
 
-func (f *fixture) CanIssueTimestamp(time.Time) bool { return true }
+func (f *fixture) CanIssueTimestamp(time.Time) bool            { return true }
+func (f *fixture) IsLateCheckout(time.Time, *Transaction) bool { return false }
 
 func (f *fixture) ConcludeAttempt(_ time.Time, a *twophase.Attempt, code schema.Code) {
 	f.scheduler.ObserveConclusion(a.Owner.(*Transaction), code)
