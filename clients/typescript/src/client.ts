@@ -78,6 +78,7 @@ export class Client {
 
   /** Takes at most 1,000 SKUs, and omits those that do not exist. */
   async getAvailability(skus: string[], options?: CallOptions): Promise<Availability[]> {
+    if (skus.length === 0) return []; // Even a node that is cut off would answer, and so keep its connection.
     return (await this.#fetchBody<Page<Availability>>({ ...options, method: "POST", path: "/v1/lookups/availability", body: { names: skus } })).data;
   }
 

@@ -95,6 +95,11 @@ test("a body is kept whose first chunk is emitted before the headers", async (t)
   assert.equal(keys.length, 1);
 });
 
+test("an empty lookup sends no request", async (t) => {
+  const { client, keys } = await startMock(t, [{ status: 200, body: '{"data": []}' }]);
+  assert.deepEqual([await client.getAvailability([]), keys], [[], []]);
+});
+
 test("a connection without stream IDs is replaced", async (t) => {
   const connectMock = t.mock.method(http2, "connect");
   const { client } = await startMock(t, [201], { retryTimeoutMs: 5000 });

@@ -126,10 +126,13 @@ func (t *table) checkCurrencyCells(numbers *numberParser) error {
 	return nil
 }
 
+// nonCurrencyCells are the spellings of a missing value in exports, and the values of a flag such as Multi-currency.
+var nonCurrencyCells = []string{"N/A", "#N/A", "NA", "NAN", "NULL", "NIL", "NONE", `\N`, "YES", "NO", "Y", "N", "TRUE", "FALSE"}
+
 // checkUnknownCurrency refuses a column that has two values of which one is a currency's name or number, such as Japanese Yen or 392.
 func (t *table) checkUnknownCurrency(index int, cell string) error {
 	first := t.firstCurrencyCells[index]
-	if cell == first || cell == "N/A" {
+	if cell == first || slices.Contains(nonCurrencyCells, cell) {
 		return nil
 	}
 	// Under another heading, numbers are amounts or rates.

@@ -69,7 +69,11 @@ func (t *table) checkDiscount(r *row, format NumberFormat) error {
 	// WooCommerce's API exports a running sale's price as the price too.
 	if strings.ContainsAny(t.getRawCell(t.discounts.priceIndex), "123456789") {
 		for _, c := range t.discounts.dateColumns {
-			if c.isOfSale && slices.ContainsFunc(findDates(t.getRawCell(c.index)), func(date cellDate) bool { return date.isSurelyAfter(time.Now()) }) {
+			limit := time.Now()
+			if c.isEnd {
+				limit = limit.Add(-maxDayLength)
+			}
+			if c.isOfSale && slices.ContainsFunc(findDates(t.getRawCell(c.index)), func(date cellDate) bool { return date.latest.After(limit) }) {
 				return t.newScheduledSaleError(c.index)
 			}
 		}

@@ -21,6 +21,9 @@ var (
 	otherDateHeadings = []string{"expirationdate", "availabilitydate", "newfromdate", "newtodate", "newsfromdate", "newstodate", "customdesignfrom", "customdesignto"}
 )
 
+// maxDayLength after its local start, a day has passed in every time zone.
+const maxDayLength = 48 * time.Hour
+
 // dateColumn is an ignored column beside an ignored sale price.
 type dateColumn struct {
 	index int
@@ -78,7 +81,7 @@ func (t *table) checkSaleDates() error {
 			}
 		case isAfter(now):
 			return t.newScheduledSaleError(c.index)
-		case isEnd && len(dates) > 0 && !isAfter(now.Add(-48*time.Hour)): // That day has passed in every time zone.
+		case isEnd && len(dates) > 0 && !isAfter(now.Add(-maxDayLength)):
 			hasEnded = true
 		case c.isStart || isEnd || c.isDate && len(dates) == 0 && strings.ContainsAny(cell, "123456789"):
 			openSaleError = cmp.Or(openSaleError, t.newScheduledSaleError(c.index))

@@ -37,6 +37,7 @@ func TestSaleThatHasNotEndedIsRefused(t *testing.T) {
 		"Sale price (EUR),Sale date\na,9,1,5,2999-02-01",
 		"Sale price,SALESTARTDATE,SALEENDDATE\na,9,1,5,2020-02-01,",
 		"Sale price,Sale date\na,9,1,5,46419",
+		"sale_price,date_on_sale_to\na,9,1,9," + time.Now().Format(time.DateOnly) + "T23:59:59",
 		"Variant Sale Price,Sale date\na,9,1,5,2999-02-01",
 		"sale_price,date_on_sale_to\na,9,1,9,2999-02-01T23:59:59",
 		"Sale price,Sale ends\na,9,1,5,Friday",
@@ -79,6 +80,7 @@ func TestColumnOfCurrencyNamesOrNumbersHasOneValue(t *testing.T) {
 		{"Currency ID", "EUR", "JPY", "one currency"}, {"Credit currency", "EUR", "JPY", "one currency"},
 		{"Currency", "Euro", "Japanese Yen", "one currency"}, {"Currency name", "Japanese Yen", "EUR", "one currency"}, {"currency_code", "978", "392", "one currency"},
 		{"Currency", "US Dollar", "us dollar", ""}, {"Currency", "EUR", "€", ""}, {"Currency", "EUR", "n/a", ""}, {"currency_code", "978", "", ""},
+		{"currency", "EUR", "NULL", ""}, {"currency", `\N`, "EUR", ""}, {"currency_id", "1", "nan", ""}, {"Multi-currency", "Yes", "No", ""},
 		{"Weight in local currency", "12", "13", ""}, {"Currency rate", "1.1", "1.2", ""}, {"Currency position", "before", "after", ""},
 	} {
 		checkReadError(t, fmt.Sprintf("sku,stock,price,%s\na,1,9,%s\nb,1,9,%s\n", c.heading, c.first, c.second), c.expectedError)

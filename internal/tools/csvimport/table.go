@@ -24,6 +24,8 @@ const (
 	separatorChoices = ",;\t|"
 )
 
+var quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
+
 // table reads the records below the header and collects their errors.
 type table struct {
 	reader  *csv.Reader
@@ -96,7 +98,7 @@ func openTable(input io.Reader, encodingName string, columns []column) (*table, 
 				continue // A title need not be valid CSV.
 			}
 			t := &table{reader: reader, text: text, columns: columns, header: header, firstCurrencyCells: map[int]string{}}
-			t.hasSpacedSeparators = bytes.Contains(text[headerOffset:reader.InputOffset()], []byte(string(separator)+" "))
+			t.hasSpacedSeparators = bytes.Contains(quotedTextPattern.ReplaceAll(text[headerOffset:reader.InputOffset()], nil), []byte(string(separator)+" "))
 			if err := t.matchHeader(); err != nil {
 				return nil, err
 			}

@@ -150,8 +150,10 @@ func isAsRecent(a, b *groupCopy) bool {
 	switch {
 	case a.source.isAncestor || b.source.isAncestor:
 		return b.source.isAncestor
+	case a.step != b.step && a.replica == nil: // A new group's log starts anew, but the terms of its attempts continue.
+		return a.step > b.step && !recovery.HasTermGap(b.source.manifest.MaxTerm, a.source.manifest.MaxTerm)
 	case a.step != b.step:
-		return a.step > b.step && (a.replica == nil || descendsFrom(a, b))
+		return a.step > b.step && descendsFrom(a, b)
 	case a.replica != nil && b.replica != nil:
 		return hasAllWrites(a, b) || overwritesTail(a, b)
 	case a.replica != nil:

@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/knownissue"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
 )
 
@@ -109,6 +110,16 @@ func TestBackupFromAfterRecoveryRevertsNoPatchOfGivenUpDisk(t *testing.T) {
 	requireNoError(t, err)
 	if price := r.rows["tent"].Price; price != 9 {
 		t.Errorf("the price is %d, expected 9", price)
+	}
+}
+
+func TestBackupOfSuccessorIsRecentOnlyWithoutRecovery(t *testing.T) {
+	replaced := &groupCopy{source: &source{manifest: &backupfile.Manifest{MaxTerm: 5}}, replica: &dump.Group{}}
+	for maxTerm, expected := range map[uint64]bool{9: true, 8192 + 9: false} {
+		successor := &groupCopy{source: &source{manifest: &backupfile.Manifest{MaxTerm: maxTerm}}, step: 1}
+		if actual := isAsRecent(successor, replaced); actual != expected {
+			t.Errorf("isAsRecent is %t for a backup with the term %d", actual, maxTerm)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ A client knows whether any of its calls succeeds. One failed group among several
 
 **The first fix was incomplete,** as another tester (a model) showed. Any status below 500 counted as an answer, so one mistyped order ID a second kept both clients at the node: 0 of 260 and 0 of 275 checkouts.
 Only a response that needs a quorum now counts: a success or a decline that is no replay, and no status or routing. Other responses count neither way.
+A third tester (a model) kept the TypeScript client there with empty lookups, which it now answers itself, as the Go client does.
 
 **Tests.** `TestClientLeavesAddressThatFailsAllCalls`, `TestReconnectionsBackOffAndNeedUninterruptedFailures`, and the three tests of these rules in `retries.test.ts`.
 `go_client_stays_at_cut_off_address.py` now has 204 lookups and no failure.

@@ -30,6 +30,7 @@ A cell now needs two numbers and a month's name for that pattern, and three numb
 
 That tester also mixed currencies under `Currency ID`, and as names or ISO numbers. Such a column must now have one value, unless both are known spellings (`TestColumnOfCurrencyNamesOrNumbersHasOneValue`).
 A dated sale was still dropped under `Variant Sale Price`, and where the price equalled the sale price, as WooCommerce's API exports a running sale. Both are refused.
+A fifth tester (a model) found that those fixes took `NULL` for a currency, and missed such a sale on its last day. Both are corrected. `USD` beside `US Dollar` stays refused, since no list has all names.
 
 **Rejected:** aliases for WooCommerce's dates. They have no zone, so no export would load, and one with only untimed sale prices would be refused or would clear stored sales.
 Dropping the old limit silently would sell past a limit that the operator may expect to stay.

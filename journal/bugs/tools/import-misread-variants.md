@@ -15,7 +15,7 @@
 
 **Limit of the approach.** Testing every line as the end of a row would refuse a description such as "Sizes 1, 2, 3". Such a line therefore counts only without a space after its last separator.
 The first version of the rule for empty limits refused the note "Dear team,\nplease check, thanks", as an independent tester of the fix (a model) found. It now yields to such spaces too.
-That exempted every row of a file that has a space after each separator (U37, from reading; three such files merged their rows in a test). Spaces now suggest prose only if the header has none.
+That exempted every row of a file that has a space after each separator (U37, from reading; three such files merged their rows in a test). Spaces now suggest prose only if the header has none outside its quotes; the first version also counted that of `"Weight, kg"`.
 
 **What no rule can detect** (U35, U36, the rest of U37). Each of these files has the bytes of a correct one, which must import. `TestMistakesThatGiveValidFilesAreImportedAsExpected` shows them.
 
