@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"reflect"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -146,8 +147,10 @@ func TestAcceptedDepositOfEarlierReleaseHasNoKeyAsExpected(t *testing.T) {
 		results = append(results, requireSalvage(t, orders, h.dumpKinds(t, nil, layout.Payment)))
 	}
 	results[0].requireQuantities(t, 100, 57)
-	knownissue.ExpectFailure(t, knownissue.Deterministic, results[0].manifest.ComputeContentID() == results[1].manifest.ComputeContentID(),
-		"the balance has the deposit, but the result lacks its key")
+	for _, r := range results {
+		delete(r.items, layout.Inventory) // Each SKU gets a random ETag.
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, reflect.DeepEqual(results[0].items, results[1].items), "the balance has the deposit, but the result lacks its key")
 }
 
 // The order group lost a withdrawal, which the second release accepted. That looks like the payment group's loss of the deposit.
