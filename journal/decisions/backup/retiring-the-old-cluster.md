@@ -25,4 +25,4 @@ rejected, because a staging copy could then retire production.
 
 A retired cluster still allows backups, so losing the successor and the backup together loses nothing.
 
-**Remaining.** An unreachable cluster cannot be told. A restore without `--retire` is the operator's statement that the old cluster is gone or independent.
+**Remaining.** An unreachable cluster cannot be told. A restore without `--retire` [checks the old one](../../bugs/backup/restore-beside-running-source.md) if both have one storefront token.

@@ -34,7 +34,7 @@ The mount's ID was rejected: it differs between two containers on one volume. A 
 **A second independent tester (a model) did not break this version.** It tried repeated provisioning, copied, linked and exported directories, a kept code on wiped disks, two concurrent `restore --retire`, and a resized cluster.
 18 rounds of random restarts, wipes and killed bootstraps locked out no first start. It did not try an overlay again, or a real reboot of the operator's machine.
 It got an empty cluster only when every node rebooted onto an image from before the bootstrap, with a record that was still `started` or with a kept code. Such images are a consistent copy of both databases,
-and nothing in them or in that record differs from an interrupted first start.
+and nothing in them or in that record differs from an interrupted first start. That was [fixed later](../../bugs/recovery/bootstrap-on-disk-images.md).
 
 `TestStaleDirectoryBootstrapsNoRebootedEmptyMachines` is the former expected failure, with real copies of both files.
 
