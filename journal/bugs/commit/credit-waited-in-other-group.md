@@ -17,6 +17,9 @@ The simulator, 500 holds/s, a fifth of the granted ones released, three seeds:
 | Such expiries pass | 251 to 259 | 239 to 384 | 663 to 696; 1,134 |
 | **All such credits pass** | 195 to 225 | 213 to 310 | 593 to 711; 704 |
 
+On real processes with three cores, the tester's load at 400 holds/s and 200 customers had 1,050 holds over 1 s, 9 late expiries and two 503s before, and none with this fix and the later ones, once each.
+While builds used the same cores, it still had 1,144 holds over 1 s and two late expiries.
+
 **Test.** `TestCreditsAcrossGroupsWaitInNoQueue` (sim).
 
 **Cost.** Three bytes in the prepares of such a refund or release. These credits are not batched, so most buyers of their SKUs wait two generations.

@@ -8,6 +8,8 @@
 
 **Fix.** A passing credit [leaves a read point](../../decisions/commit/read-points.md), at which the waiting debits are judged. An expiry's deadline therefore always applies, and `maxDebitDelay` is gone. That entry has the numbers and the cost.
 
+The tester's script showed no late hold in four runs of either build on a busy machine, so the evidence is the simulator's.
+
 **Tests.** `TestBundlesOfConcurrentCustomersExpireOnTime`, `TestExpiringBundlesAcrossGroupsLeaveNoHoldWithoutOutcome`, `TestCreditThatPassesQueueDelaysOnlyLaterBuyers`, `TestSellOutOverSlowLinksDelaysExpiries` and `TestSellOutOverSlowLinksDelaysExpiriesOfBundles` (sim).
 A load with many reads was no test of the points: its requests overlapped so much that the history stayed linearizable under four planted bugs. The unit test finds all four.
 

@@ -19,9 +19,9 @@ const (
 // decisionLatencies has each coordinator's average time from a commit.Dequeued vote to its decision.
 type decisionLatencies map[layout.GroupID]time.Duration
 
-// observeDecision ends the wait of queued, or samples the time since its vote.
+// observeDecision ends the wait of queued, or samples the time since its vote. A cart with a timeout may have waited at another group.
 func (p *Participant) observeDecision(queued *queuedPrepare) {
-	if queued.pending = nil; queued.votedAt.IsZero() {
+	if queued.pending = nil; queued.votedAt.IsZero() || queued.timeout > 0 {
 		return
 	}
 	latencies, sample := p.leader.decisionLatencies, min(p.now.Sub(queued.votedAt), maxDrainTime)
