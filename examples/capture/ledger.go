@@ -28,6 +28,8 @@ type capture struct {
 	Authorization string `json:"authorization"`
 	OrderID       string `json:"order_id"`
 	Amount        int64  `json:"amount"`
+	// EventID is the capture's key at the processor. It is empty if the order's commit precedes this ledger.
+	EventID string `json:"event_id"`
 }
 
 func openLedger(directory string) (*ledger, error) {
@@ -65,7 +67,10 @@ func (l *ledger) loadCaptures() error {
 func (l *ledger) reserveCaptures(events []client.Event) error {
 	var lines bytes.Buffer
 	for _, event := range events {
-		c := capture{event.Order.Payment.Authorization, event.Order.OrderID, event.Order.Total}
+		c := capture{Authorization: event.Order.Payment.Authorization, OrderID: event.Order.OrderID, Amount: event.Order.Total}
+		if event.Type == client.EventOrderCommitted {
+			c.EventID = event.EventID
+		}
 		if _, isReserved := l.captures[c.Authorization]; !isReserved && c.Authorization != "" {
 			l.captures[c.Authorization] = c
 			_ = json.NewEncoder(&lines).Encode(c) // Strings and an integer always encode.

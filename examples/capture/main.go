@@ -107,29 +107,37 @@ func handleEvent(event client.Event, payments *ledger) error {
 	return fmt.Errorf("event %s has the unknown type %q; upgrade this consumer", event.EventID, event.Type)
 }
 
-// settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
-// so that a repeated event moves no money.
-func settlePayment(event client.Event, payments *ledger) (err error) {
-	order := event.Order
-	if order.Payment.Authorization == "" {
+func settlePayment(event client.Event, payments *ledger) error {
+	order, authorization := event.Order, event.Order.Payment.Authorization
+	switch first := payments.captures[authorization]; {
+	case authorization == "":
 		return nil // The order was paid from a stored balance, which also gets its refund.
-	}
-	captured := payments.captures[order.Payment.Authorization]
-	action, amount := "capture", order.Total // The total can be less than the authorized amount.
-	if event.Refund != nil {
-		action = "refund" // An order can have several refunds, each with its own EventID.
-		if amount, err = payments.reserveRefund(event, captured); err != nil {
+	case event.Refund != nil: // An order can have several refunds, each with its own EventID.
+		amount, err := payments.reserveRefund(event, first)
+		if err != nil {
 			return err
 		}
-	} else if captured.OrderID != order.OrderID {
-		_, err = fmt.Printf("review order %s of %d: %s was already captured, for order %s of %d\n",
-			order.OrderID, order.Total, order.Payment.Authorization, captured.OrderID, captured.Amount)
+		return callProcessor("refund", amount, authorization, order.OrderID, event.EventID)
+	case first.OrderID == order.OrderID: // The total can be less than the authorized amount.
+		return callProcessor("capture", order.Total, authorization, order.OrderID, event.EventID)
+	default:
+		// A restore has lost the first order, perhaps before its capture was sent. Its key makes a repetition harmless.
+		if first.EventID != "" {
+			if err := callProcessor("capture", first.Amount, authorization, first.OrderID, first.EventID); err != nil {
+				return err
+			}
+		}
+		_, err := fmt.Printf("review order %s of %d: %s was already captured, for order %s of %d\n", order.OrderID, order.Total, authorization, first.OrderID, first.Amount)
 		return err
 	}
+}
+
+// callProcessor stands in for the call to a card processor. With eventID as its idempotency key, a repeated call moves no money.
+func callProcessor(action string, amount int64, authorization, orderID, eventID string) error {
 	if amount == 0 {
 		return nil // A refund can return only units.
 	}
-	_, err = fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
+	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, authorization, orderID, eventID)
 	return err
 }
 

@@ -42,7 +42,7 @@ func TestOrderThatRepeatsLostOneMovesNoMoreMoney(t *testing.T) {
 	lost := newEvent(client.EventOrderCommitted, "first", "lost", nil)
 	output, err := handleEvents(t, t.TempDir(), lost, lost, newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}),
 		newEvent(client.EventOrderCommitted, "second", "repeated", nil), newEvent(client.EventOrderRefunded, "all", "repeated", &client.Refund{Amount: 300}))
-	for text, expectedCount := range map[string]int{"capture 300 on card/1 for order lost (key first)": 2, "capture ": 2, "review order repeated": 1, "refund 200 ": 1} {
+	for text, expectedCount := range map[string]int{"capture 300 on card/1 for order lost (key first)": 3, "capture ": 3, "review order repeated": 1, "refund 200 ": 1} {
 		if count := strings.Count(output, text); count != expectedCount || err != nil {
 			t.Errorf("the output has %q %d times with the error %v, expected %d:\n%s", text, count, err, expectedCount, output)
 		}
@@ -58,7 +58,7 @@ func TestCapturesShareOneFileThatOutlastsTornWrite(t *testing.T) {
 		}
 		return events
 	}
-	for run, expected := range []struct{ captureCount, reviewCount int }{{10, 0}, {11, 9}, {11, 19}} {
+	for run, expected := range []struct{ captureCount, reviewCount int }{{10, 0}, {20, 9}, {30, 19}} {
 		output, err := handleEvents(t, directory, newPage(fmt.Sprint("run-", run, "-"), 10*(run+1))...)
 		if err != nil || strings.Count(output, "capture ") != expected.captureCount || strings.Count(output, "review ") != expected.reviewCount {
 			t.Fatalf("run %d has the error %v and this output, expected %+v:\n%s", run, err, expected, output)
@@ -68,6 +68,18 @@ func TestCapturesShareOneFileThatOutlastsTornWrite(t *testing.T) {
 		if err := errors.Join(err, os.Truncate(paths[0], int64(len(content)-5))); err != nil || len(paths) != 1 {
 			t.Fatalf("the ledger has the files %q, expected one; error: %v", paths, err)
 		}
+	}
+}
+
+func TestRepeatedOrderSendsCaptureThatWasOnlyReserved(t *testing.T) {
+	directory := t.TempDir()
+	// The consumer stops before the page's second event.
+	if output, err := handleEvents(t, directory, client.Event{Type: "order.later"}, newEvent(client.EventOrderCommitted, "first", "lost", nil)); output != "" || err == nil {
+		t.Fatalf("got the output %q and the error %v, expected only an error", output, err)
+	}
+	output, err := handleEvents(t, directory, newEvent(client.EventOrderCommitted, "second", "repeated", nil))
+	if !strings.HasPrefix(output, "capture 300 on card/1 for order lost (key first)\nreview ") || err != nil {
+		t.Errorf("got the output %q and the error %v, expected the capture with the first key", output, err)
 	}
 }
 

@@ -10,3 +10,5 @@
 - **Tests:** `TestOrderThatRepeatsLostOneMovesNoMoreMoney`, and "an authorization is captured once" in `clients/typescript/test/dev.test.ts`.
 - **Cost:** a consumer makes one more lookup per event. The Go example syncs its log of captures once per page, and keeps it in memory.
   Its first fix synced one file per order, and settled 270 orders/s instead of 22,000, as a later tester (a model) found. It now settles 11,800/s on that busy machine (`TestCapturesShareOneFileThatOutlastsTornWrite`).
+  That widened a window from one order to a page, as the next tester (a model) showed: a consumer that stopped within a page had recorded captures that it never sent, and after a restore captured 0 of 100 repeated orders.
+  A repeated order now sends the first one's capture again, with the first key (`TestRepeatedOrderSendsCaptureThatWasOnlyReserved`).

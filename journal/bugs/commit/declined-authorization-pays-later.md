@@ -17,6 +17,8 @@ The guide's key for the processor also omitted the customer, although a checkout
 
 **Cost.** A shared authorization stays on the card until it lapses.
 
+**Limit.** A restore forgets the keys after its point, and so a decline. A retry then commits with the voided authorization, as a tester (a model) saw 36 times. The guide says to refund an order whose capture fails.
+
 **Also.** The reference ordered a hold's declines before `authorization_used` (C8). The code reports that first, and the reference now says so.
 
 **Tests.** `TestExampleVoidsNoAuthorizationThatPaysForConcurrentCart`; "concurrent carts void no authorization that pays for an order" (TypeScript); `TestDeclinedAuthorizationPaysForLaterCart` and `TestUsedAuthorizationPrecedesDeclinesOfHold` (sim).
