@@ -395,6 +395,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Holds of several sold-out SKUs expired late](bugs/commit/contended-holds-expired-late.md)
 - [`POST /v1/accounts` counted its own rows as existing after a step-down](bugs/commit/creation-counts-after-step-down.md)
 - [A bulk creation counted its own rows as existing](bugs/commit/creation-counts-own-rows.md)
+- [A credit that waited at one inventory group kept another group's buyers undecided](bugs/commit/credit-waited-in-other-group.md)
 - [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
 - [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
 - [An authorization that the guide said to void could pay for a later cart (N169, U21)](bugs/commit/declined-authorization-pays-later.md)
@@ -423,6 +424,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [After an outage, writes were backdated and an expired hold could be bought](bugs/commit/outage-backdated-writes.md)
 - [One customer's over-limit carts took the balance in turn](bugs/commit/over-limit-carts-held-balance.md)
 - [Over-limit carts kept the last unit reserved](bugs/commit/over-limit-carts-held-last-unit.md)
+- [A parked checkout kept its hold from expiring](bugs/commit/parked-checkout-delayed-expiry.md)
 - [One retried key kept all later parked transactions](bugs/commit/parked-transactions-never-expired.md)
 - [A slow purchase count made other shoppers' reads fail](bugs/commit/purchase-count-held-reservations.md)
 - [A patch between two checkouts broke a purchase limit](bugs/commit/purchase-limit-patch-race.md)
@@ -435,6 +437,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Restocks kept a few customers' batches contended](bugs/commit/restocks-passed-yielded-carts.md)
 - [A sell-out collapsed a gateway with a slow link](bugs/commit/sell-out-collapsed-slow-gateway.md)
 - [`insufficient_funds` was stored after the deposit that ended its cause](bugs/commit/shortage-stored-after-deposit.md)
+- [One slow order group delayed every buyer of a sold-out SKU](bugs/commit/slow-coordinator-took-last-units.md)
 - [A slow gateway kept stock reserved](bugs/commit/slow-gateway-held-reservations.md)
 - [On slow links, refunds kept a sold-out SKU contended](bugs/commit/slow-refunds-kept-sku-contended.md)
 - [No checkout committed when a vote took over 1 s](bugs/commit/slow-votes-never-committed.md)
@@ -465,6 +468,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
 - [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
 - [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
+- [`scenario overload` committed a quarter less than release 67b5aa4f](bugs/overload/goodput-fell-on-shared-cores.md)
 - [After a stall, a node with TLS completed no handshake (N139)](bugs/overload/handshakes-for-departed-clients.md)
 - [A burst of large holds' expiries stopped all checkouts (N142)](bugs/overload/large-expiries-stopped-checkouts.md)
 - [Large holds made all expiries late behind a slow link](bugs/overload/large-holds-delayed-expiries-on-slow-link.md)
@@ -559,7 +563,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A repeated term hid missing entries](bugs/recovery/repeated-term-before-its-id.md)
 - [N118, N162: two leaders of one term passed the log-matching check](bugs/recovery/repeated-term-first-entry.md)
 - [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
-- [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
+- [After a replacement and a power failure, one full disk stopped its group](bugs/recovery/replacement-beside-full-disk.md)
 - [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)
 - [A restart during a payment outage blocked unrelated reads](bugs/recovery/restart-forgot-unwitnessed-subjects.md)
 - [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md) (superseded)
@@ -637,11 +641,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Each change of leader restarted a snapshot (U44)](bugs/storage/leader-change-restarted-snapshot.md)
 - [A leader that could not repair its store kept leading](bugs/storage/leader-without-repair.md)
 - [One block that no replica had prevented the repair of the others](bugs/storage/lost-block-prevented-repair.md)
+- [One lost block of orders stopped all sales after an upgrade (N155, U25)](bugs/storage/lost-order-blocked-verification.md)
 - [A row that no replica had blocked every snapshot (N155)](bugs/storage/lost-row-blocked-snapshots.md)
 - [One request for a lost row stopped its whole group](bugs/storage/lost-row-stopped-group.md)
+- [A lost record of an undelivered decision blocks its participant's stream (open)](bugs/storage/lost-undelivered-decision.md)
 - [A damaged format 1 manifest migrated as an empty store](bugs/storage/migration-damaged-manifest.md)
 - [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
-- [Three effects of damaged rows that remain open (N154, N155)](bugs/storage/open-effects-of-lost-rows.md)
+- [Three effects of damaged rows that stayed open for a time (N154, N155)](bugs/storage/open-effects-of-lost-rows.md)
 - [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
 - [A member can pull the snapshot of a given-up history (the rest of N119)](bugs/storage/pulled-snapshot-of-abandoned-disk.md)
 - [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
@@ -718,13 +724,16 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Cursors were judged by a stale layout, or not by their history (N111, N122, N160)](bugs/topology/cursors-of-other-layouts.md)
 - [Restarts and `--can-stop` disagreed about who votes (N150, N153)](bugs/topology/definitions-of-voting.md)
 - [Five unmounted volumes formed a resize's new group again (N121)](bugs/topology/empty-disks-created-target.md)
+- [`finalize-upgrade` acted on old reports (U41)](bugs/topology/finalization-used-old-reports.md)
 - [A freed node that replaced a member exited on every start (N149)](bugs/topology/freed-node-exited-when-bound.md)
 - [A restarted gateway accepted a replaced node's key](bugs/topology/gateway-forgot-generation.md)
 - [Gateways that shared a directory did not restart after a replacement](bugs/topology/gateway-shared-directory.md)
+- [Later disks made a copy adopt their resize](bugs/topology/later-quorum-retires-copy.md)
 - [One later disk made a cluster delete its stores (N117, N130)](bugs/topology/later-topology-deleted-stores.md)
 - [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)
 - [Replaced groups outlived a move and their deletion (N170)](bugs/topology/leftovers-of-replaced-groups.md)
 - [Two outages of the metadata group (N161)](bugs/topology/open-outages-of-metadata-group.md)
+- [Prepares followed a participant's retirement (U64)](bugs/topology/prepares-after-retirement.md)
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
 - [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
 - [`resize` to the current size kept the groups of `init` (N174)](bugs/topology/resize-kept-group-counts.md)
