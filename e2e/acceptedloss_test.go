@@ -146,7 +146,7 @@ func TestReleaseFixturesWithoutLossPassVerification(t *testing.T) {
 				_, err := store.Checkout(t.Context(), checkout)
 				c.RequireNoError(err)
 			}
-			c.RequireCommand("status")
+			c.RequireCommand("status", "--wait", "2m") // The groups may be moving to their preferred leaders.
 		})
 	}
 }

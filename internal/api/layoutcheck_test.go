@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -140,20 +141,24 @@ func (f *fixture) completeSubmission(s *gateway.Submission) {
 	s.OnDone()
 }
 
+func respondWithEventOrFailure(failedGroup layout.GroupID, code schema.Code) respondFunc {
+	return func(group layout.GroupID, _ *schema.Request) schema.Response {
+		if group == failedGroup {
+			return schema.Response{Code: code}
+		}
+		var page schema.PageBuilder
+		page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Owner: []byte("ann")}).Append(nil), nil))
+		return schema.Response{Body: page.Finish([]byte{7, 0, 2}, true)}
+	}
+}
+
 func TestRetiredClusterRefusesFeedOfReplacedGroups(t *testing.T) {
 	f := newFixture(t, respondWithEmptyPage)
 	target := "GET /v1/events?limit=1&cursor=" + f.readNextCursor("GET /v1/events")
 	merged := f.mergeGroups(layout.Order, 1, version.Second)
 	f.serveInOrder(f.completeSubmission) // The successor then answers within maxSuccessorWait on any machine.
 	for successorCode, expectedStatus := range map[schema.Code]int{schema.ClusterRetired: http.StatusServiceUnavailable, schema.Unavailable: http.StatusOK} {
-		f.backend.setResponder(func(group layout.GroupID, _ *schema.Request) schema.Response {
-			if group == merged.ID {
-				return schema.Response{Code: successorCode}
-			}
-			var page schema.PageBuilder
-			page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Owner: []byte("ann")}).Append(nil), nil))
-			return schema.Response{Body: page.Finish([]byte{7, 0, 2}, true)}
-		})
+		f.backend.setResponder(respondWithEventOrFailure(merged.ID, successorCode))
 		response := f.send(target, "").expectResponse(expectedStatus)
 		expectEqual(t, "whether the connection closes", successorCode == schema.ClusterRetired, response.Close)
 	}
@@ -185,4 +190,24 @@ func TestFeedOfReplacedGroupsDoesNotAwaitSilentSuccessor(t *testing.T) {
 	overdue.Calls[0].Response.Code = schema.ClusterRetired
 	overdue.OnDone()
 	f.send(target, "").expectResponse(http.StatusServiceUnavailable)
+}
+
+// A loaded machine can exceed the wait, and only then may the page be served.
+func TestFeedOfReplacedGroupsWaitsForSlowerSuccessor(t *testing.T) {
+	const successorDelay, minWait = 50 * time.Millisecond, 500 * time.Millisecond
+	f := newFixture(t, respondWithEmptyPage)
+	target := "GET /v1/events?limit=1&cursor=" + f.readNextCursor("GET /v1/events")
+	merged := f.mergeGroups(layout.Order, 1, version.Second)
+	f.backend.setResponder(respondWithEventOrFailure(merged.ID, schema.ClusterRetired))
+	f.serveInOrder(func(s *gateway.Submission) {
+		if s.Calls[0].Group == merged.ID {
+			time.AfterFunc(successorDelay, func() { f.completeSubmission(s) })
+		} else {
+			f.completeSubmission(s)
+		}
+	})
+	start := time.Now()
+	if response := f.send(target, ""); time.Since(start) < minWait {
+		response.expectResponse(http.StatusServiceUnavailable)
+	}
 }

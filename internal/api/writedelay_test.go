@@ -1,6 +1,7 @@
 package api
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -55,5 +56,51 @@ func TestPacingNeedsCPUContentionAndEndsByItself(t *testing.T) {
 			}
 		}
 		expectEqual(t, "paced time during "+phase.name, phase.expected, pacedDuration)
+	}
+}
+
+// A delay can only lengthen an interval between two accepts, so the shortest one shows whether the listener sleeps.
+func TestListenerPacesHandshakesOnlyIfPacerAllows(t *testing.T) {
+	const burstSize, maxBurstCount = 10, 20
+	f := newFixture(t, respondWithCommit)
+	f.raiseConnectionLimit()
+	var isContended atomic.Bool
+	queryTimes := make(chan time.Time, burstSize)
+	f.server.pacer.isCPUContended = func(now time.Time) bool {
+		defer func() { queryTimes <- now }()
+		return isContended.Load()
+	}
+	f.enableTLS()
+	for _, w := range f.server.workers {
+		w.loop.Call(func() {
+			w.writeDelay.startedAt = time.Now().Add(time.Hour) // No sample replaces the verdicts.
+			w.writeDelay.isQueueing.Store(true)
+			w.writeDelay.hasTimeouts.Store(true)
+		})
+	}
+	measureShortestInterval := func() time.Duration {
+		for range burstSize {
+			f.dial()
+		}
+		waitUntil(t, "the listener asks the pacer about each connection", func() bool { return len(queryTimes) == burstSize })
+		first := <-queryTimes
+		shortest, previous := time.Hour, first
+		for range burstSize - 1 {
+			now := <-queryTimes
+			if previous.Sub(first) < maxPacingDuration {
+				shortest = min(shortest, now.Sub(previous))
+			}
+			previous = now
+		}
+		return shortest
+	}
+	for burstCount := 1; measureShortestInterval() >= stormHandshakeInterval; burstCount++ {
+		if burstCount == maxBurstCount {
+			t.Fatalf("without CPU contention, all accepts were at least %v apart", stormHandshakeInterval)
+		}
+	}
+	isContended.Store(true)
+	if interval := measureShortestInterval(); interval < stormHandshakeInterval {
+		t.Errorf("with CPU contention, two accepts were %v apart, expected at least %v", interval, stormHandshakeInterval)
 	}
 }

@@ -54,6 +54,20 @@ func TestRisingDemandAtConstantLatencyIsNoOverload(t *testing.T) {
 	}
 }
 
+// The leader completes 2,000 checkouts per second, in order, and its window has room for the excess.
+func TestRisingDemandAtRisingLatencyIsOverload(t *testing.T) {
+	const baseLatency, checkoutsPerMillisecond, peakRate = 40 * time.Millisecond, 2, 4000
+	m := newLinkModel(baseLatency, 0)
+	m.runLoad(3*time.Second, 1000, 0)
+	for millisecond := 0; m.latencies[schema.Checkout] < ClientTimeout; millisecond++ {
+		m.latencies[schema.Checkout] = baseLatency + time.Duration(millisecond*(peakRate/1000-checkoutsPerMillisecond)/checkoutsPerMillisecond)*time.Millisecond
+		if m.runLoad(time.Millisecond, peakRate, 0); len(m.shedCodes) > 0 {
+			return
+		}
+	}
+	t.Errorf("nothing was shed at a latency of %v", m.latencies[schema.Checkout])
+}
+
 func TestLargePagesDoNotPauseForLatencyOfLink(t *testing.T) {
 	for _, initialLatency := range []time.Duration{5 * time.Millisecond, 120 * time.Millisecond} {
 		m := newLinkModel(initialLatency, 40*time.Millisecond)

@@ -51,9 +51,6 @@ type process struct {
 
 func NewNode(s *Simulation, id layout.NodeID) *Node {
 	n := &Node{Simulation: s, ID: id, Hosted: s.Layout.ListHostedGroups(id), clockOffset: s.DrawDuration(time.Hour)}
-	if s.hasResizes { // A target's time stands still until its clocks have reached that of its sources.
-		n.clockOffset /= 3600
-	}
 	if s.hasTopology {
 		n.Hosted, n.Versions = s.Layout.ListReplicas(id), version.Supported
 	}
