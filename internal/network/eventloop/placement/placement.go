@@ -57,8 +57,10 @@ type loop struct {
 // thread sums the loops of one thread.
 type thread struct {
 	loopCount, percent, peakPercent int
-	meanPercent                     float64
-	isHeld                          bool
+	// busyLoopCount counts the loops with a load. Each load is rounded down, by half a point on average.
+	busyLoopCount int
+	meanPercent   float64
+	isHeld        bool
 	// class is that of all its loops, or else Ordinary.
 	class Class
 }
@@ -102,7 +104,7 @@ func (p *Planner) IsolateLoop(loopIndex int) {
 	p.sumThreads()
 }
 
-// Rebalance ends a Window. percents has the load of each loop in it.
+// Rebalance ends a Window. percents has the load of each loop in it, rounded down.
 func (p *Planner) Rebalance(percents []int) {
 	for i := range p.loops {
 		l := &p.loops[i]
@@ -141,7 +143,7 @@ func (p *Planner) Rebalance(percents []int) {
 }
 
 func (t *thread) isOverloaded() bool {
-	return t.percent > saturatedPercent || t.percent > maxPercent && t.meanPercent > maxPercent
+	return t.percent+t.busyLoopCount/2 > saturatedPercent || t.percent > maxPercent && t.meanPercent > maxPercent
 }
 
 // gatherIfFits moves the selected loops to the shared thread. It needs no margin, because loops that share all rounds and
@@ -186,6 +188,7 @@ func (p *Planner) sumThreads() {
 			t.class = Ordinary
 		}
 		t.percent += l.percent
+		t.busyLoopCount += min(l.percent, 1)
 		t.peakPercent += l.peakPercent
 		t.meanPercent += l.meanPercent
 		t.isHeld = t.isHeld || l.heldWindowCount > 0

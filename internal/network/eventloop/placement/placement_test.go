@@ -59,6 +59,14 @@ func TestLoopsShareThreadsWhenCoresAreFew(t *testing.T) {
 	}
 }
 
+// The loads are rounded down from 7.75% and 6.75%, and so sum to 90% instead of 100%.
+func TestSaturatedThreadWithManyLoopsSplitsAfterOneWindow(t *testing.T) {
+	p := newPlanner(4, 13)
+	if p.Rebalance(append(slices.Repeat([]int{7}, 12), 6)); p.CountThreads() != 4 {
+		t.Errorf("the threads are %v, expected 4", listThreads(p))
+	}
+}
+
 func TestSmallLoopsAreMergedAndReturnWhenIdle(t *testing.T) {
 	demands := []int{30, 10, 10, 10, 10, 10, 10, 10, 10, 10}
 	p := newPlanner(16, len(demands))
