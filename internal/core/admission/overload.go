@@ -128,7 +128,8 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	} else {
 		d.steepCount = 0
 	}
-	if elapsed >= ClientTimeout {
+	// Retries have already waited, so a shorter stall makes them time out again.
+	if elapsed >= ClientTimeout || elapsed >= ClientTimeout-serviceTime && d.intervalStart.Before(d.retriesEndAt) {
 		d.retriesEndAt = now.Add(2 * ClientTimeout)
 		if d.stallEndAt.IsZero() && elapsed < MaxStallDuration {
 			d.stallEndAt, d.drainedWork = now, 0

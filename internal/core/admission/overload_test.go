@@ -42,6 +42,25 @@ func TestBacklogOfShortPauseIsNoOverload(t *testing.T) {
 	}
 }
 
+// A zone's loss replaces the order leader, which then waits for the new inventory leader. Its usual demand is still low.
+func TestRetriesAfterStallOfNewLeaderAreNoOverload(t *testing.T) {
+	m := &leaderModel{now: time.Unix(1000, 0)}
+	m.runInterval(10, 10)
+	m.now = m.now.Add(ClientTimeout - modelInterval - 10*time.Millisecond)
+	m.runInterval(10, 10)
+	for index := range 12 {
+		if m.runInterval(100, 50) {
+			t.Fatalf("interval %d after the stall counts as an overload", index)
+		}
+	}
+	for range 12 {
+		if m.runInterval(100, 50) {
+			return
+		}
+	}
+	t.Errorf("a queue of %d is no overload", m.queuedWork)
+}
+
 func TestThreefoldDemandIsOverloadWithin250Milliseconds(t *testing.T) {
 	m := newBusyLeaderModel()
 	for range 250 * time.Millisecond / modelInterval {
