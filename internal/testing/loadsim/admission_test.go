@@ -53,13 +53,19 @@ func measureOverloadGoodput(t *testing.T, costs Costs) (share float64) {
 	return during.CommitRate / sustainedRate
 }
 
+// A node that knows of its nine neighbors on two cores runs one thread. TestHiddenNeighborsRaiseP99AsExpected has two.
 func TestOverloadKeepsGoodputInEachSecond(t *testing.T) {
 	t.Parallel()
+	checkGoodputInEachSecond(t, 1, normalP99)
+}
+
+// checkGoodputInEachSecond returns the higher of the p99s before and after the overload.
+func checkGoodputInEachSecond(t *testing.T, maxThreadCount int, maxP99 time.Duration) time.Duration {
 	const sustainedRate, maxAttemptCount = 30_000, 2
-	c := Start(Options{Seed: *seed, SharedCoreCount: 2})
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2, CoreCount: maxThreadCount})
 	c.SetLoad(Load{Rate: sustainedRate})
 	before := c.Run(time.Second).Summarize()
-	expectSummary(t, "the sustained rate", before, before.P99 <= normalP99)
+	expectSummary(t, "the sustained rate", before, before.P99 <= maxP99)
 	c.SetLoad(Load{Rate: 3 * sustainedRate, MaxAttemptCount: maxAttemptCount})
 	for second := range 4 {
 		s := c.Run(time.Second).Summarize()
@@ -69,7 +75,8 @@ func TestOverloadKeepsGoodputInEachSecond(t *testing.T) {
 	c.SetLoad(Load{Rate: sustainedRate / 2, MaxAttemptCount: maxAttemptCount})
 	c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second)
 	after := c.Run(time.Second).Summarize()
-	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
+	expectSummary(t, "2 s after the last retry", after, after.P99 <= maxP99 && after.ShedCount == 0)
+	return max(before.P99, after.P99)
 }
 
 func TestStallOfTwoSecondsWithRetriesShedsNothing(t *testing.T) {

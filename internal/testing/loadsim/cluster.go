@@ -32,6 +32,8 @@ type Options struct {
 	GeneratorCount  int   // 1
 	// Rows cost the same however many there are, so few suffice.
 	AccountCount, SKUCount int // 2,000 per node; 10,000
+	// Balance is that of each account. A Load with SoldOutPercent needs schema.MaxAmount, so that only the stock declines a cart.
+	Balance int64 // 2^40
 	// HasPipelinedRounds lets a loop start a round while earlier loops of its thread wait for answers, as package eventloop does.
 	// Otherwise all loops of a thread wait for each other, which overstates the latency at a leader that forwards requests.
 	HasPipelinedRounds bool

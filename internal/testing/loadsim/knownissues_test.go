@@ -150,3 +150,10 @@ func TestSlowedSuccessorDelaysCheckoutsAsExpected(t *testing.T) {
 	wait := measureWait(1 / (1 - systemShare - stealShare))
 	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v with a slowed successor, expected at most %v", wait, maxWait)
 }
+
+// A loop's load includes its wait for a core, so each node starts a second thread although no core is idle.
+func TestHiddenNeighborsRaiseP99AsExpected(t *testing.T) {
+	t.Parallel()
+	p99 := checkGoodputInEachSecond(t, 2, 2*normalP99)
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the goodput is kept, and p99 is at most twice the normal one"), p99 > normalP99, "a p99 of %v without an overload", p99)
+}

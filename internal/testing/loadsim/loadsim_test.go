@@ -14,6 +14,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/tracereport"
 )
 
@@ -60,6 +61,9 @@ func TestPrediction(t *testing.T) {
 		GatewayNodeCount: *gatewayCount, SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{OrderGroups: *orderGroups, InventoryGroups: *inventoryGroups},
 	}
 	options.OrderNodeCount = *nodeCount - options.PaymentNodeCount - *gatewayCount
+	if *soldOutPercent > 0 {
+		options.Balance = schema.MaxAmount
+	}
 	if *isSmallVM {
 		options.Costs = NewSmallVMCosts()
 	}

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/model/trace"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 // machine keeps its log and its clock from one process to the next.
@@ -98,7 +99,7 @@ func (m *machine) startProcess() {
 	for _, binding := range engine.Bindings {
 		l := p.primary
 		if binding.Port >= message.GetGroupPort(0) {
-			l = p.addLoop()
+			l = p.addLoop(placement.Ordinary)
 		}
 		p.getDriver(binding.Port).start(binding.Actor, l)
 	}

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/trace"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 // One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
@@ -41,7 +42,7 @@ type frame struct {
 }
 
 func newServer(p *process) *server {
-	s := &server{process: p, loop: p.addLoop()}
+	s := &server{process: p, loop: p.addLoop(placement.Client)}
 	s.loop.server = s
 	return s
 }

@@ -3,31 +3,28 @@ package loadsim
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 // This file models package eventloop, and has its constants.
 const (
-	loadWindow                         = 25 * time.Millisecond
-	maxSharedPercent, minSharedPercent = 75, 50
-	saturatedPercent, maxTargetPercent = 90, 25
-	dedicatedPollInterval              = time.Millisecond
-	maxPassCount                       = 4
+	dedicatedPollInterval = time.Millisecond
+	maxPassCount          = 4
 
 	never time.Duration = math.MaxInt64
 )
 
 // scheduler has at most one thread per core.
 type scheduler struct {
-	primary                  *loop
-	shared, running          *thread
-	threads                  []*thread
-	loopCount                int
-	sharedUtilizationPercent int
-	runQueueTime             time.Duration
+	balancer
+	primary         *loop
+	shared, running *thread
+	// threads has those with a loop.
+	threads      []*thread
+	runQueueTime time.Duration
 }
 
 type loop struct {
@@ -43,9 +40,9 @@ type loop struct {
 
 // thread executes a whole iteration at the time of its start. Its own clock then is ahead of its machine's.
 type thread struct {
-	process                             *process
-	loops                               []*loop
-	now, pollAt, pollLimit, windowStart time.Duration
+	process                *process
+	loops                  []*loop
+	now, pollAt, pollLimit time.Duration
 	// runAt is the time of the next iteration.
 	runAt      time.Duration
 	contention float64
@@ -54,21 +51,21 @@ type thread struct {
 	preemptedTime time.Duration
 	// roundCheckedAt is when the thread last tested for the end of its loops' rounds.
 	roundCheckedAt time.Duration
-	// utilizationPercent is that of the last loadWindow.
-	utilizationPercent int
 }
 
 func (p *process) startScheduler() {
-	p.shared = &thread{process: p, runAt: never}
+	p.planner.MaxThreadCount = p.cluster.CoreCount
+	p.primary = p.addLoop(placement.Ordinary)
+	p.shared = p.primary.thread
 	p.running, p.threads = p.shared, []*thread{p.shared}
-	p.primary = p.addLoop()
 	p.shared.scheduleIteration(p.now)
 }
 
-func (p *process) addLoop() *loop {
-	l := &loop{index: p.loopCount, thread: p.shared}
-	p.loopCount++
-	p.shared.loops = append(p.shared.loops, l)
+func (p *process) addLoop(class placement.Class) *loop {
+	p.allThreads = append(p.allThreads, &thread{process: p, runAt: never})
+	l := &loop{index: len(p.allLoops), thread: p.allThreads[0]}
+	p.allLoops, l.thread.loops = append(p.allLoops, l), append(l.thread.loops, l)
+	p.planner.AddLoop(class)
 	return l
 }
 
@@ -150,8 +147,8 @@ func (t *thread) iterate() {
 		t.runStep(l, (*loop).writeOutput)
 	}
 	p.running = nil
-	if t.now-t.windowStart >= loadWindow {
-		t.balanceLoad()
+	if t == p.shared && t.now-p.windowStart >= placement.Window {
+		p.balanceLoad(t.now)
 	}
 	t.scheduleIteration(t.getWakeTime(isRoundOver))
 }
@@ -269,62 +266,4 @@ func (l *loop) writeOutput() {
 	} else if l.server != nil {
 		l.server.writeResponses()
 	}
-}
-
-func (t *thread) balanceLoad() {
-	p, percent := t.process, 0
-	getPercent := func(l *loop) int { return int(100 * l.windowBusyTime / (t.now - t.windowStart)) }
-	for _, l := range t.loops {
-		percent += getPercent(l)
-	}
-	if t == p.shared {
-		isBusy := percent > maxSharedPercent
-		for isBusy && percent > minSharedPercent/2 && len(t.loops) > 1 && len(p.threads) < p.cluster.CoreCount {
-			busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
-			percent -= getPercent(busiest)
-			dedicated := &thread{process: p, now: t.now, windowStart: t.now, runAt: never, utilizationPercent: getPercent(busiest)}
-			p.threads = append(p.threads, dedicated)
-			busiest.moveTo(dedicated)
-		}
-		if percent > saturatedPercent {
-			percent -= t.moveLoopToIdlestThread(percent, getPercent)
-		}
-		p.sharedUtilizationPercent = percent
-	} else if len(t.loops) > 0 && p.sharedUtilizationPercent+percent < minSharedPercent {
-		p.sharedUtilizationPercent += percent
-		p.threads = slices.DeleteFunc(p.threads, func(other *thread) bool { return other == t })
-		p.shared.now = max(p.shared.now, t.now) // The loop's clock must not go back.
-		for len(t.loops) > 0 {
-			t.loops[0].moveTo(p.shared)
-		}
-	}
-	t.utilizationPercent = percent
-	t.windowStart = t.now
-	for _, l := range t.loops {
-		l.windowBusyTime = 0
-	}
-}
-
-// moveLoopToIdlestThread relieves the shared thread if there is no free core. It returns the load that it has moved.
-func (t *thread) moveLoopToIdlestThread(percent int, getPercent func(*loop) int) int {
-	if len(t.loops) == 1 || len(t.process.threads) == 1 {
-		return 0
-	}
-	target := slices.MinFunc(t.process.threads[1:], func(a, b *thread) int { return cmp.Compare(a.utilizationPercent, b.utilizationPercent) })
-	busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
-	movedPercent := getPercent(busiest)
-	if target.utilizationPercent > maxTargetPercent || target.utilizationPercent+movedPercent >= percent {
-		return 0
-	}
-	target.now, target.utilizationPercent = max(target.now, t.now), target.utilizationPercent+movedPercent // The loop's clock must not go back.
-	busiest.moveTo(target)
-	return movedPercent
-}
-
-func (l *loop) moveTo(target *thread) {
-	l.thread.loops = slices.DeleteFunc(l.thread.loops, func(other *loop) bool { return other == l })
-	l.thread, l.windowBusyTime = target, 0
-	target.loops = append(target.loops, l)
-	slices.SortFunc(target.loops, func(a, b *loop) int { return cmp.Compare(a.index, b.index) })
-	l.wake()
 }

@@ -1,6 +1,10 @@
 package loadsim
 
-import "time"
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
+)
 
 // tunnel is a single-threaded process that forwards all packets of a machine, on that machine's cores.
 type tunnel struct {
@@ -100,7 +104,7 @@ func (t *thread) preempt(duration time.Duration) {
 // writePacket calls forward once the thread has reached its current time and the packet has passed the tunnel.
 func (t *thread) writePacket(size int, forward func(now time.Duration)) {
 	if p, writtenAt := t.process, t.now; !p.costs.hasTunnel() {
-		if writtenAt-p.now < loadWindow {
+		if writtenAt-p.now < placement.Window {
 			forward(writtenAt)
 		} else { // The process may end before so long an iteration does.
 			p.schedule(writtenAt, func() { forward(writtenAt) })

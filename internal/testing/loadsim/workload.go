@@ -2,6 +2,7 @@ package loadsim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,7 +58,7 @@ func (c *Cluster) createRows() {
 	for i := range c.AccountCount {
 		name := formatCustomer(i)
 		key := int(c.findGroup(layout.Payment, name))<<16 | int(c.findGroup(layout.Order, name))
-		rowsByGroups[key] = append(rowsByGroups[key], schema.Row{Name: name, Quantity: initialQuantity})
+		rowsByGroups[key] = append(rowsByGroups[key], schema.Row{Name: name, Quantity: cmp.Or(c.Balance, initialQuantity)})
 	}
 	for i := range c.SKUCount {
 		row := schema.Row{Name: formatSKU(i), Quantity: initialQuantity, Price: unitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
@@ -171,11 +172,11 @@ func checkResponse(call gateway.Call) {
 	isCorrect := call.Response.Code == schema.OK
 	if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
 		record, err := schema.DecodeRecord(call.Response.Body)
-		isExpected := record.Code == schema.OK
-		if isSoldOut(call.Request) { // Its total exceeds the balance too, and either participant can vote first.
-			isExpected = record.Code == schema.OutOfStock || record.Code == schema.InsufficientFunds
+		expectedCode := schema.OK
+		if isSoldOut(call.Request) {
+			expectedCode = schema.OutOfStock
 		}
-		isCorrect = err == nil && isExpected && bytes.Equal(record.Request, call.Request)
+		isCorrect = err == nil && record.Code == expectedCode && bytes.Equal(record.Request, call.Request)
 	}
 	if !isCorrect {
 		panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))

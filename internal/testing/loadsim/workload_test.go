@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// With slow order nodes, the payment group's refusal of a sold-out cart often arrives first.
+// With slow order nodes, the payment group's vote on a sold-out cart often arrives first.
 func TestSellOutWithSlowInventoryIsAnswered(t *testing.T) {
 	t.Parallel()
 	const rate = 20_000
-	c := Start(Options{Seed: *seed})
+	c := Start(Options{Seed: *seed, Balance: schema.MaxAmount})
 	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
 	c.SetLoad(Load{Rate: rate, SoldOutPercent: 97})
 	s := c.Run(time.Second).Summarize()

@@ -30,7 +30,7 @@ of 75%, and all loops rejoin when their sum is below 75%.
 **Not built: `GOMAXPROCS` that follows the thread count.** Followers keep 28 processors for 3 threads, and each collection wakes them all. With 10, p99 at 200,000/s was 92 and 92 ms
 against 115 and 106, and at 450,000/s 129 against 160, at equal CPU time. That is within the noise, and a new leader would wait for its processors.
 
-**The load simulator still models one loop per further thread.** A first port to the planner gave `TestOverloadKeepsGoodputInEachSecond` a p99 of 54 ms against its limit of 50,
+**The load simulator** [uses the planner](../../experiments/testing/review-of-loosened-tests.md#the-real-planner-u70). A first port to the planner gave `TestOverloadKeepsGoodputInEachSecond` a p99 of 54 ms against its limit of 50,
 with twenty threads on two cores, and its tunnel model counts running threads. The cause was not examined, and the port was not kept.
 
 ## Followers apply in the background

@@ -118,7 +118,7 @@ The return is still unmeasured: the host took 4 to 16% of the time from its star
 
 `sim/resize` runs one to three resizes to random placements per seed, with faults aimed at the changes of phase. At each activation,
 every source must be retired, and the target must have exactly their items. The usual checks of the history follow.
-Clock offsets are at most 1 s there, because a target's time stands still until its clocks reach that of its sources.
+Clock offsets reach an hour, as in other runs. A target's time stands still until its clocks reach that of its sources, so the final checks wait for that.
 
 All seven planted bugs are caught: six of them within 100 random seeds, and one by a scenario. The seeds also found two bugs elsewhere:
 
