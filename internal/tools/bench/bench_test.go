@@ -171,3 +171,19 @@ func TestReadsAreSentUpToMaxInFlight(t *testing.T) {
 		t.Errorf("%d reads were admitted, expected %d", admittedCount, options.MaxInFlight)
 	}
 }
+
+func TestBacklogOfReadsIsNoHeldRate(t *testing.T) {
+	for readCount, isHeld := range map[int]bool{50_000: true, 50_001: false} {
+		result, shared := Result{Options: NewOptions(), Tally: newTally()}, &recorder{Tally: newTally()}
+		g := &generator{workload: newWorkload(&result.Options)}
+		g.recorderPool.New = func() any { return shared }
+		for range readCount {
+			g.admitTask(0)
+		}
+		shared.Latency.Histogram.Record(time.Millisecond)
+		result.merge(&shared.Tally, time.Second)
+		if result.summarize(); result.IsHeld != isHeld || result.Errors != 0 {
+			t.Errorf("with %d unanswered reads, IsHeld is %t with %d errors, expected %t with none", readCount, result.IsHeld, result.Errors, isHeld)
+		}
+	}
+}

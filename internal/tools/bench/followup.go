@@ -15,6 +15,8 @@ import (
 const (
 	sampleCapacity = 1 << 16
 	sampleStride   = 15
+	// A rate is not held beyond maxHeldTaskCount unanswered reads and refunds, whose latency the verdict does not cover.
+	maxHeldTaskCount = 50_000
 )
 
 var errWrongAnswer = errors.New("wrong answer")
@@ -86,10 +88,17 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 
 // admitTask counts a read or a refund as in flight, or as not sent.
 func (g *generator) admitTask(scheduledAt time.Duration) bool {
-	if g.tasksInFlight.Add(1) > int64(g.options.MaxInFlight) {
+	count := g.tasksInFlight.Add(1)
+	if count > int64(g.options.MaxInFlight) {
 		g.tasksInFlight.Add(-1)
 		g.recordNotSent(scheduledAt)
 		return false
+	}
+	if count > maxHeldTaskCount {
+		r := g.getSharedRecorder()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.Backlogged++
 	}
 	return true
 }

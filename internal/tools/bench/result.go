@@ -63,6 +63,9 @@ type Tally struct {
 	WrongAnswers int64    `json:"wrong_answers"`
 	Messages     []string `json:"messages"`
 
+	// Backlogged counts the reads and refunds that were sent beyond maxHeldTaskCount.
+	Backlogged int64 `json:"backlogged"`
+
 	Latency       Latency `json:"latency"`
 	ReadLatency   Latency `json:"read_latency"`
 	RefundLatency Latency `json:"refund_latency"`
@@ -92,6 +95,7 @@ func (t *Tally) merge(other *Tally, interval time.Duration) {
 	t.Refunds += other.Refunds
 	t.Holds += other.Holds
 	t.NotSent += other.NotSent
+	t.Backlogged += other.Backlogged
 	t.Unanswered += other.Unanswered
 	t.WrongAnswers += other.WrongAnswers
 	t.CPUSeconds += other.CPUSeconds
@@ -122,7 +126,7 @@ type Result struct {
 	CommittedRate float64 `json:"committed_per_s"`
 	// Errors is NotSent + Unanswered + WrongAnswers.
 	Errors int64 `json:"errors"`
-	// IsHeld means that there was no error and the p99 was within Options.MaxP99.
+	// IsHeld means that there was no error, nothing was backlogged, and the p99 was within Options.MaxP99.
 	IsHeld bool `json:"held"`
 	Tally
 	// NodeTimelines is by base URL, if Options.NodeTimeline is set.
@@ -133,7 +137,7 @@ type Result struct {
 
 func (r *Result) summarize() {
 	r.Errors = r.NotSent + r.Unanswered + r.WrongAnswers
-	r.IsHeld = r.Errors == 0 && r.Latency.Histogram.GetCount() > 0 && r.Latency.P99 <= r.Options.MaxP99.Seconds()*1000
+	r.IsHeld = r.Errors == 0 && r.Backlogged == 0 && r.Latency.Histogram.GetCount() > 0 && r.Latency.P99 <= r.Options.MaxP99.Seconds()*1000
 	if r.Options.Duration > 0 {
 		r.CommittedRate = float64(r.CommittedInWindow) / r.Options.Duration.Seconds()
 	}
@@ -215,6 +219,9 @@ func (r *Result) FormatText() string {
 	fmt.Fprintf(output, "%-12s %d (%d wrong answers, %d unanswered, %d not sent)\n", "errors", r.Errors, r.WrongAnswers, r.Unanswered, r.NotSent)
 	for _, message := range r.Messages {
 		fmt.Fprintf(output, "  %s\n", message)
+	}
+	if r.Backlogged > 0 {
+		fmt.Fprintf(output, "%-12s %d reads and refunds were sent behind %d unanswered ones, so the rate is not held\n", "backlog", r.Backlogged, maxHeldTaskCount)
 	}
 	verdict := map[bool]string{true: "yes", false: "no"}[r.IsHeld]
 	fmt.Fprintf(output, "%-12s %s (needs p99 <= %v and no errors)\n", "rate held", verdict, o.MaxP99)
