@@ -62,6 +62,8 @@ type connection struct {
 	steadySince time.Time
 	// lastArrival is the earliest arrival of the last input.
 	lastArrival time.Time
+	// uploadedAt is the time of the last read of at least minUploadReadSize.
+	uploadedAt time.Time
 	// index is that in worker.connections.
 	index int
 	// activeAt is the time of the last input, response or completed write.
@@ -121,6 +123,9 @@ func (c *connection) HandleInput(data []byte) {
 	if len(data) > 0 {
 		if now.Sub(c.lastArrival) > maxUnprobedAge {
 			c.steadySince = now
+		}
+		if len(data) >= minUploadReadSize {
+			c.uploadedAt = now
 		}
 		c.lastArrival = c.conn.GetEarliestArrival()
 		c.arrivals.addInput(c.lastArrival, len(data), c.session.GetState().QueuedBytes)

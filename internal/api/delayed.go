@@ -20,6 +20,8 @@ const (
 	acknowledgmentPollInterval = time.Millisecond
 	// checkIntervalPerWrite keeps the checks of a backlog from taking the time that would drain it.
 	checkIntervalPerWrite = time.Microsecond
+	// minUploadReadSize exceeds a few control frames, and is below one TCP segment.
+	minUploadReadSize = 512
 )
 
 // delayedWrite has a complete body, and starts once its client has proved to wait.
@@ -53,10 +55,16 @@ func (w *worker) addDelayedWrite(e *exchange) {
 	}
 }
 
+// getTimeoutStart excludes the time in which the probe's answer can be queued behind the client's other uploads.
+func (d delayedWrite) getTimeoutStart() time.Time {
+	c := d.connection
+	return message.GetEarlier(message.GetLater(d.probedAt, c.uploadedAt), d.probedAt.Add(c.worker.server.timeouts.transfer))
+}
+
 // checkProbe accepts a half-closed client, which acknowledges output. A closed socket answers it with a reset.
 func (d delayedWrite) checkProbe(now time.Time) (probe protocol.ProbeState, isAbandoned bool) {
 	c := d.connection
-	if d.IsCancelled.Load() || c.isClosed || now.Sub(d.probedAt) >= d.Timeout {
+	if d.IsCancelled.Load() || c.isClosed || now.Sub(d.getTimeoutStart()) >= d.Timeout {
 		return protocol.ProbeFinished, true
 	}
 	if probe = d.stream.GetProbeState(); probe != protocol.ProbeAwaitsDelivery {
@@ -93,7 +101,7 @@ func (w *worker) runDelayedWrites(now time.Time) (pollAt time.Time) {
 		case probe == protocol.ProbeFinished:
 			e := w.exchange.bindRequest(d.pendingRequest)
 			e.content, e.connection.livenessCheckedAt = e.body, d.probedAt
-			e.Timeout -= max(now.Sub(d.probedAt), 0)
+			e.Timeout -= max(now.Sub(d.getTimeoutStart()), 0)
 			w.admitRequest(e)
 		case probe == protocol.ProbeAwaitsDelivery:
 			pollAt = now.Add(acknowledgmentPollInterval)

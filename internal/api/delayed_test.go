@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 )
 
 // sendDuringPause returns once the Loops have had time to read the input.
@@ -79,6 +81,50 @@ func TestDelayedHTTP2WritesStartAfterOnePingUnlessReset(t *testing.T) {
 	}
 	f.pauseLoops()()
 	f.requireNoSubmission()
+}
+
+func TestProbeTimesOutOnlyAfterUploadsAheadOfItsAnswer(t *testing.T) {
+	const uploadFrameType = 0xfe // The server reads and ignores it.
+	for name, test := range map[string]struct {
+		uploadSize int
+		probeAge   time.Duration
+		isStarted  bool
+	}{
+		"an upload":         {4 << 10, 2 * gateway.DefaultTimeout, true},
+		"control frames":    {8, 2 * gateway.DefaultTimeout, false},
+		"an endless upload": {4 << 10, defaultTimeouts.transfer + 2*gateway.DefaultTimeout, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDivertedFixture(t)
+			conn := f.dial()
+			requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+			var framer *http2.Framer
+			f.sendDuringPause(func() { framer = f.sendHTTP2Requests(conn, checkoutTarget, testCart, 1) })
+			probe := readPing(t, framer).Data
+			requireNoError(t, framer.WriteRawFrame(uploadFrameType, 0, 0, make([]byte, test.uploadSize)))
+			requireNoError(t, framer.WritePing(false, [8]byte{}))
+			readPing(t, framer) // The server has read the upload.
+			for _, w := range f.server.workers {
+				w.loop.Call(func() {
+					for i := range w.delayedWrites {
+						w.delayedWrites[i].probedAt = time.Now().Add(-test.probeAge)
+					}
+				})
+			}
+			requireNoError(t, framer.WritePing(true, probe))
+			if test.isStarted {
+				submission := f.takeSubmission()
+				expectEqual(t, "whether the write has time left", true, submission.Timeout > 0)
+				f.finishSubmission(submission)
+			}
+			for hasResponse := false; !hasResponse; {
+				frame, err := framer.ReadFrame()
+				requireNoError(t, err)
+				_, hasResponse = frame.(*http2.HeadersFrame)
+			}
+			f.requireNoSubmission()
+		})
+	}
 }
 
 // A slow link would delay the answer to a PING by all the uploads behind this one.

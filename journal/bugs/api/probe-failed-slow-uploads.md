@@ -12,4 +12,14 @@
 
 **Test.** `TestUploadIsProbedOnlyAfterStall`.
 
-**Cost.** A client that leaves during a steady upload is not probed, so its departure is [seen only after its queued input](../commit/decline-after-disconnect.md). After a stall on a slow link, the uploads in progress can still get 503.
+**Cost.** A client that leaves during a steady upload is not probed, so its departure is [seen only after its queued input](../commit/decline-after-disconnect.md).
+
+## After a stall (U61)
+
+**Found by** a model that read this file. The uploads in progress at a stall are probed, and got 503 if the answer was queued behind 5 s of further uploads.
+
+**Fix.** The 5 s start at the connection's last read of 512 bytes or more, at most 60 s after the `PING`. The write still starts only after the answer, so nothing new can be declined.
+The Go client's timeout of a batch also follows its uploads, and a client that gives up resets the stream. `TestProbeTimesOutOnlyAfterUploadsAheadOfItsAnswer` fails without it.
+
+**Not fixed.** A client that disconnects during a steady upload is still not probed. Its close follows its queued bytes, so only a round trip through that queue could show it,
+and each batch on a slow link would wait for that. No such probe was built.
