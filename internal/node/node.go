@@ -253,6 +253,20 @@ func (n *node) formatNodes(nodes []layout.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
+// awaitTransfers returns once the node leads no group. Its drainTimeout starts when the transfers no longer wait for writes.
+func awaitTransfers(getState func() (isLeader, hasUnkeyedWrites bool)) {
+	start := time.Now()
+	for deadline := start.Add(drainTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		isLeader, hasUnkeyedWrites := getState()
+		if !isLeader {
+			return
+		}
+		if hasUnkeyedWrites && time.Since(start) < replication.MaxDrainDelay {
+			deadline = time.Now().Add(drainTimeout)
+		}
+	}
+}
+
 // drain transfers the node's leaderships and finishes its requests, within bounded times.
 func (n *node) drain(server *api.Server) {
 	n.Logger.Info("stopping")
@@ -263,10 +277,10 @@ func (n *node) drain(server *api.Server) {
 		os.Exit(1)
 	})
 	n.router.post(message.ReplicationPort, replication.Drain{})
-	isLeader := func(group control.GroupStatus) bool { return group.State == "leader" }
-	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && slices.ContainsFunc(n.GetStatus().Groups, isLeader); {
-		time.Sleep(5 * time.Millisecond)
-	}
+	awaitTransfers(func() (isLeader, hasUnkeyedWrites bool) {
+		return slices.ContainsFunc(n.GetStatus().Groups, func(group control.GroupStatus) bool { return group.State == "leader" }),
+			slices.ContainsFunc(n.engine.Replicas, (*replication.Replica).HasUnkeyedWrites)
+	})
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if err := server.Shutdown(ctx); err != nil {

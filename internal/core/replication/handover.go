@@ -12,6 +12,10 @@ import (
 // MaxHandoverDelay bounds that wait. A leader starts no such write for this long after a TransferPending.
 const MaxHandoverDelay = 200 * time.Millisecond
 
+// MaxDrainDelay replaces that bound while a draining leader has such writes. They can need the witness of other groups,
+// which change their leaders first when a whole zone stops. The leader serves all other requests meanwhile.
+const MaxDrainDelay = 2 * time.Second
+
 // TransferPending is the event that a leader is about to transfer its group.
 type TransferPending struct{ tick int }
 
@@ -33,16 +37,22 @@ func (r *Replica) publishUnkeyedWrites(now time.Time) {
 	}
 }
 
+// HasUnkeyedWrites is as of the replica's last step. Any goroutine may call it.
+func (r *Replica) HasUnkeyedWrites() bool { return r.hasUnkeyedWrites.Load() }
+
 // prepareTransfer is called at each tick until it reports that the transfer may start.
 func (g *raftGroup) prepareTransfer() (isPrepared bool) {
 	g.postToReplica(TransferPending{g.host.tickCount})
 	t := &g.transfer
 	isImpaired := !g.host.isDraining && g.getCondition(g.self) >= liveness.Degraded
-	mayWrite := g.replica.hasUnkeyedWrites.Load()
+	mayWrite, maxDelay := g.replica.HasUnkeyedWrites(), MaxHandoverDelay
 	if g.host.isDraining { // A leader that moves for its load would wait behind its replica's queue, which grows meanwhile.
+		if mayWrite {
+			maxDelay = MaxDrainDelay
+		}
 		mayWrite = int64(g.host.tickCount) >= g.replica.preparedUntilTick.Load()
 	}
-	if mayWrite && !isImpaired && t.handoverTicks < int(MaxHandoverDelay/TickInterval) {
+	if mayWrite && !isImpaired && t.handoverTicks < int(maxDelay/TickInterval) {
 		t.handoverTicks++
 		return false
 	}

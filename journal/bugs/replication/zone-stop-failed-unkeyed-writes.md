@@ -11,10 +11,15 @@
 - **Tests:** `TestUnkeyedWritesSucceedAcrossStopOfLeadersZone`, `TestTransferToMemberThatDrainsIsRedirected`, `TestTransferWaitsUntilReplicaRefusesUnkeyedWrites`.
 - **Cost:** a planned transfer starts up to one tick (25 ms) later. The leader serves checkouts meanwhile. An impaired leader does not wait.
 
-## Open: transfers that outlast the wait
+## Transfers that outlast the wait
 
 A second tester (a model) still had 2 to 10 such 503s in 41 to 52 stops on loaded cores, against 12 in 45 on 67b5aa4f. The order and payment transfers together outlasted the 200 ms; one burst after 65 ms is unexplained.
-Nothing applied twice. No fix was tried. `TestCreationFailsIfHandoverEndsBeforeItsWitnessAsExpected` shows it.
+Nothing applied twice.
+
+- **Fix:** a draining leader whose replica reports such writes waits up to 2 s for them, and the node's 600 ms for its transfers start after that. No cycle of waits exists: a payment leader has no such writes.
+- **Rejected:** a longer wait in every stop. A blocked replica would keep its group down, and each stop of a whole cluster, in which no transfer succeeds, would last that long.
+- **Tests:** `TestPlannedStopWaitsForWitnessOfCreation`, `TestStopWaitsLongerOnlyForUnkeyedWrites`.
+- **Cost:** a stop takes up to 2 s longer if such a write waits for a group that is down. New ones wait meanwhile, and all other requests are served.
 
 ## Open: a gateway that has not heard of the transfer
 

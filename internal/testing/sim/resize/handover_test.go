@@ -103,7 +103,7 @@ func TestTransferWaitsUntilReplicaRefusesUnkeyedWrites(t *testing.T) {
 	})
 }
 
-// The idle gateway has not heard of the transfer, and cannot know that the exited node never received the first copy.
+// The idle gateway has not heard of the transfer, and could not know that the exited node never received a first copy.
 func TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		createExistingSKU := func() schema.Code {
@@ -127,7 +127,7 @@ func TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected(t *testing
 }
 
 // The creation needs a witness from the payment group, which is itself changing its leader when a whole zone stops.
-func TestCreationFailsIfHandoverEndsBeforeItsWitnessAsExpected(t *testing.T) {
+func TestPlannedStopWaitsForWitnessOfCreation(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		s.RunFor(2 * time.Second)
 		leader := s.GetLeader(sim.InventoryGroup)
@@ -141,8 +141,7 @@ func TestCreationFailsIfHandoverEndsBeforeItsWitnessAsExpected(t *testing.T) {
 		s.RunFor(replication.TickInterval)
 		leader.PostEvent(message.ReplicationPort, replication.Drain{})
 		s.RunUntil("the answer", func() bool { return isDone })
-		code := submission.Calls[0].Response.Code
-		sim.RequireEqual("whether the code is ok or unavailable", code == schema.OK || code == schema.Unavailable, true)
-		knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "a creation of a new row is unavailable during a planned stop")
+		sim.RequireEqual("the code", submission.Calls[0].Response.Code, schema.OK)
+		s.AwaitNewLeader(sim.InventoryGroup, leader)
 	})
 }
