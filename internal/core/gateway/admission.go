@@ -34,8 +34,9 @@ func (g *Gateway) getCredit(priority admission.Priority, group layout.GroupID) *
 }
 
 // getCreditToLimit spares the shared credit during a group's outage, which says nothing about the other groups.
-func (g *Gateway) getCreditToLimit(p *pendingCall) *admission.Credit {
-	if g.hasOutage(p) {
+func (g *Gateway) getCreditToLimit(p *pendingCall, isOutageReported bool) *admission.Credit {
+	// An overloaded leader reports brief outages too, between its answers.
+	if isOutageReported && !g.wasAvailable(p, max(g.now-admission.ClientTimeout, 0)) || g.hasOutage(p) {
 		return &g.getFlow(p).credit
 	}
 	return g.getCredit(p.priority, p.group)

@@ -311,19 +311,19 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 		group.relay.until = g.now + relayDuration
 	}
 	if response.Code == schema.Overloaded || response.Code == schema.Throttled {
-		g.receiveShedCopy(p, response.Code)
+		g.receiveShedCopy(p, response.Code, g.reportsOutage(from.Port, header))
 		return
 	}
 	g.getFlow(p).observeAnswer(g.now, p, header.HasOverdue)
 	g.completeCall(p, response)
 }
 
-func (g *Gateway) receiveShedCopy(p *pendingCall, code schema.Code) {
+func (g *Gateway) receiveShedCopy(p *pendingCall, code schema.Code, isOutageReported bool) {
 	p.unrefusedCount--
 	if p.copyCount > 0 { // Another copy may be in progress.
 		return
 	}
-	credit, result := g.getCreditToLimit(p), schema.Overloaded
+	credit, result := g.getCreditToLimit(p, isOutageReported), schema.Overloaded
 	if p.unrefusedCount > 0 && p.priority != admission.Read { // An earlier leader may have executed a copy.
 		result = schema.Unavailable
 	} else if p.submission.origin != nil {

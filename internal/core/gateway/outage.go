@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -90,6 +91,13 @@ func (g *Gateway) isStalled(p *pendingCall) bool {
 func (g *Gateway) hasOutage(p *pendingCall) bool {
 	s := &g.getFlow(p).stall
 	return s.end-s.start >= admission.MaxStallDuration && g.isStalled(p)
+}
+
+// reportsOutage tells whether a response is from an order leader that cannot reach a participant. Such a leader can shed a
+// call at once, so a gateway may never see one fail.
+func (g *Gateway) reportsOutage(from message.Port, header rpc.ResponseHeader) bool {
+	group, isReplica := g.findGroup(from)
+	return isReplica && g.isOrderGroup(group) && !header.ReachesParticipants
 }
 
 // needsShortTimeout reports whether a new call could delay the other items of its batch.

@@ -6,13 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const healthyGroup, stalledGroup = 0, 1
+
+// otherNode has another gateway, whose responses the model discards.
+const otherNode = 3
 
 type delayedMessage struct {
 	message.Message
@@ -30,6 +35,7 @@ type twoGroupModel struct {
 	stalledGroupDelay time.Duration
 	inFlight          []delayedMessage
 	isStalled         bool
+	lastStalledCaller rpc.Caller
 	// probeResponse, unless it is nil, answers each schema.Ping, also while isStalled.
 	probeResponse *schema.Response
 }
@@ -58,6 +64,8 @@ func newTwoGroupModel() *twoGroupModel {
 				m.responders[i].Respond(request.Caller, *m.probeResponse) // A leader answers each copy.
 			} else if i == healthyGroup || !m.isStalled {
 				m.responders[i].RespondCode(request.Caller, schema.OK)
+			} else {
+				m.lastStalledCaller = request.Caller
 			}
 		})
 	}
@@ -73,7 +81,9 @@ func (m *twoGroupModel) run(duration time.Duration) {
 			case message.Requests:
 				m.servers[sent.To.Node-1].Receive(m.now, 0, &reader)
 			case message.Responses:
-				m.gateway.Receive(m.now, sent)
+				if sent.To.Node != otherNode {
+					m.gateway.Receive(m.now, sent)
+				}
 			}
 		}
 		m.gateway.Flush(m.now)
@@ -113,6 +123,72 @@ func TestOutageOfOneGroupShedsNoRequestOfAnother(t *testing.T) {
 			}
 		}
 	}
+}
+
+// startOtherCalls sends checkouts to stalledGroup from otherNode.
+func (m *twoGroupModel) startOtherCalls(count int) {
+	sender := senderFunc(func(sent message.Message) {
+		_, reader := sent.Open()
+		m.servers[stalledGroup].Receive(m.now, otherNode, &reader)
+	})
+	requester := rpc.NewRequester(message.Outbox{Self: message.Address{Node: otherNode}, Sender: sender}, rand.New(rand.NewPCG(2, 2)))
+	request := rpc.Request{Group: stalledGroup, Priority: admission.Write, Deadline: rpc.NewTimestamp(m.now.Add(copyLifetime)), Body: emptyCheckout.Append(nil)}
+	for range count {
+		requester.Request(message.Address{Port: message.GetGroupPort(stalledGroup)}, request)
+	}
+	requester.Flush()
+}
+
+// The leader sheds because of other gateways' calls, so this gateway has not seen any call fail.
+func TestRefusalsOfGroupInOutageShedNoBatchOfAnother(t *testing.T) {
+	m := newTwoGroupModel()
+	for range 300 {
+		m.startOtherCalls(100)
+		m.run(10 * time.Millisecond)
+	}
+	var refusedCounts [2]int
+	for range 200 {
+		m.startOtherCalls(100)
+		for _, group := range []layout.GroupID{stalledGroup, healthyGroup} {
+			batch := m.submit(emptyCheckout, group, group)
+			m.run(5 * time.Millisecond)
+			if batch.Calls[0].Response.Code == schema.Overloaded {
+				refusedCounts[group]++
+			}
+		}
+	}
+	if refusedCounts[stalledGroup] == 0 || refusedCounts[healthyGroup] > 0 {
+		t.Errorf("of 200 batches each, the stalled group refused %d and the healthy one %d, expected some and none", refusedCounts[stalledGroup], refusedCounts[healthyGroup])
+	}
+}
+
+func TestRefusalOfAvailableGroupLimitsSharedCredit(t *testing.T) {
+	for _, reachesParticipants := range []bool{true, false} {
+		m := newTwoGroupModel()
+		m.isStalled = false
+		m.servers[stalledGroup].SetReachesParticipants(true)
+		m.submit(emptyCheckout, stalledGroup, stalledGroup)
+		m.run(10 * time.Millisecond)
+		m.isStalled = true
+		m.servers[stalledGroup].SetReachesParticipants(reachesParticipants)
+		m.submit(emptyCheckout, stalledGroup, stalledGroup)
+		m.run(10 * time.Millisecond)
+		m.responders[stalledGroup].RespondCode(m.lastStalledCaller, schema.Overloaded)
+		m.run(10 * time.Millisecond)
+		if !slices.Contains(m.gateway.limitedCredits, m.gateway.getCredit(admission.Batch, 0)) {
+			t.Errorf("with reachesParticipants %t, the shared credit has no limit", reachesParticipants)
+		}
+	}
+}
+
+func TestBatchWaitsAtStartOfOutageAsExpected(t *testing.T) {
+	m := newTwoGroupModel()
+	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+	m.run(admission.ClientTimeout)
+	if code := batch.Calls[0].Response.Code; code != schema.OK {
+		t.Fatalf("the healthy group's item has the code %v", code)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, batch.remainingCount > 0, "a batch with a committed item is unanswered after %v", admission.ClientTimeout)
 }
 
 func TestBatchDoesNotWaitForGroupInOutage(t *testing.T) {
@@ -233,6 +309,29 @@ func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {
 			if code := submission.Calls[0].Response.Code; code != schema.OK {
 				t.Errorf("with a round trip of %v call %d has the code %v", roundTrip, i, code)
 			}
+		}
+	}
+}
+
+func TestDistantGroupCommitsBatchItemsRightAfterOutage(t *testing.T) {
+	m := newTwoGroupModel()
+	m.stalledGroupDelay = 350 * time.Millisecond
+	sendBatches := func(count int) (batches []*Submission) {
+		for range count {
+			batches = append(batches, m.submit(emptyCheckout, healthyGroup, stalledGroup))
+			m.run(100 * time.Millisecond)
+		}
+		return batches
+	}
+	sendBatches(120)
+	m.isStalled, m.probeResponse = false, &schema.Response{}
+	m.servers[stalledGroup].SetReachesParticipants(true)
+	sendBatches(5)
+	batches := sendBatches(50)
+	m.run(time.Second)
+	for i, batch := range batches {
+		if code := batch.Calls[1].Response.Code; code != schema.OK {
+			t.Errorf("the distant item of batch %d after the outage has the code %v", i, code)
 		}
 	}
 }
