@@ -16,6 +16,9 @@ type contentionMeter struct {
 	readIdleTime, readCPUTime func() time.Duration
 	countEntries              func() int64
 	minIdlePercent            int
+	// minQuietIdlePercent, unless it is 0, is the idle time without which few entries prove nothing: work that saturates
+	// the cores stalls the checkouts, which then add no entries.
+	minQuietIdlePercent int
 
 	sampledAt         time.Time
 	idleTime, cpuTime time.Duration
@@ -49,11 +52,14 @@ func (m *contentionMeter) isContended(now time.Time) bool {
 	m.sampledAt, m.cpuTime, m.entryCount = now, m.readCPUTime(), m.countEntries()
 	minIdleTime := elapsed * time.Duration(m.minIdlePercent) / 100
 	hasSpareCores := m.cpuTime-previous.cpuTime < elapsed-minIdleTime
+	addedCount := m.entryCount - previous.entryCount // A checkpoint makes it negative.
+	isQuiet := addedCount >= 0 && float64(addedCount) < maxQuietEntryRate*elapsed.Seconds()
 	if m.readIdleTime != nil {
 		m.idleTime = m.readIdleTime()
-		hasSpareCores = hasSpareCores && m.idleTime-previous.idleTime > minIdleTime
+		idleTime := m.idleTime - previous.idleTime
+		hasSpareCores = hasSpareCores && idleTime > minIdleTime
+		isQuiet = isQuiet && (m.minQuietIdlePercent == 0 || idleTime > elapsed*time.Duration(m.minQuietIdlePercent)/100)
 	}
-	addedCount := m.entryCount - previous.entryCount // A checkpoint makes it negative.
-	m.isClear = !previous.sampledAt.IsZero() && (hasSpareCores || addedCount >= 0 && float64(addedCount) < maxQuietEntryRate*elapsed.Seconds())
+	m.isClear = !previous.sampledAt.IsZero() && (hasSpareCores || isQuiet)
 	return !m.isClear
 }

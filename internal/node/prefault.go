@@ -21,7 +21,9 @@ const (
 	prefaultCheckInterval = 250 * time.Millisecond
 	// With fewer idle cores, checkouts touch only the pages that they need.
 	minPrefaultIdlePercent = 50
-	maxPrefaultStepBytes   = 96 << 20
+	// Without checkouts it needs only this many, since the prefaults of nodes that share cores can saturate them.
+	minQuietPrefaultIdlePercent = 10
+	maxPrefaultStepBytes        = 96 << 20
 	// minAllocatedBytes per sample fill minHeapGoal within 2 minutes. After that time the runtime would collect anyway,
 	// and release the pages that the cycle had not used.
 	minAllocatedBytes = 2 << 20
@@ -38,6 +40,12 @@ func hasMemoryForEachNode(nodeCount int) bool {
 	return unix.Sysinfo(&info) == nil && info.Totalram*uint64(info.Unit) >= uint64(nodeCount)*maxResidentLimit
 }
 
+func (n *node) newPrefaultMeter() *contentionMeter {
+	meter := n.newContentionMeter(minPrefaultIdlePercent)
+	meter.minQuietIdlePercent = minQuietPrefaultIdlePercent
+	return meter
+}
+
 func (n *node) prefaultMemory(ctx context.Context) {
 	if !hasMemoryForEachNode(n.config.CountColocated(n.self)) {
 		return
@@ -47,7 +55,7 @@ func (n *node) prefaultMemory(ctx context.Context) {
 			return
 		}
 	}
-	meter := n.newContentionMeter(minPrefaultIdlePercent)
+	meter := n.newPrefaultMeter()
 	waitForCores := func() bool {
 		for meter.isContended(time.Now()) {
 			if n.prefault.isPaused.Store(true); background.Sleep(ctx, prefaultCheckInterval) != nil {

@@ -26,6 +26,7 @@ Figures of a shared machine are from concurrent runs on separate cores, and sing
 
 **It first made small machines worse.** A peak right after an import competed with the prefault, and waited 4 to 9 s on one core per node instead of at most 1.8.
 It now pauses while checkouts leave under half of the cores idle: 0.3 to 1.7 s in five runs, against 0.2 to 1.0 for 1a40ab47 and 0.2 to 0.3 with the prefault off.
+It also [pauses on saturated cores](../../bugs/storage/prefault-stalled-first-checkouts.md) without checkouts.
 `SCHED_IDLE` was rejected on paper, because a starved thread would hold the lock of the address space.
 
 **Costs.** A node with data takes about 500 MiB when idle, and about 100 MiB more than before under load. `scenario greedy` rose from 803 to 1,208 MiB,
