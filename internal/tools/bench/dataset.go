@@ -8,9 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
 const (
@@ -20,7 +19,6 @@ const (
 
 	// The separator cannot occur in a prefix, so one prefix never matches another's rows.
 	skuInfix, accountInfix, guestInfix = ".s", ".c", ".g"
-	loadConcurrency                    = 8
 )
 
 // getAccountCount includes the unfunded accounts, which follow the funded ones.
@@ -66,24 +64,26 @@ func (d *Dataset) getInitialBalance(accountIndex int) int64 {
 	return initialBalance
 }
 
+// rowCreator is the part of client.Client that load uses.
+type rowCreator interface {
+	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
+	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
+}
+
 // load creates the shard's part of the rows.
-func (d *Dataset) load(ctx context.Context, c *client.Client, shard Shard, loadedCount *atomic.Int64) error {
-	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(loadConcurrency)
-	loadRows := func(noun string, rowCount int, create func(first, count int) (client.CreateCounts, error)) {
-		end := rowCount * (shard.Index + 1) / shard.getCount()
-		for first := rowCount * shard.Index / shard.getCount(); first < end && ctx.Err() == nil; first += client.MaxBulkRows {
-			writers.Go(func() error {
-				counts, err := create(first, min(client.MaxBulkRows, end-first))
-				if err != nil {
-					return fmt.Errorf("create %s: %w", noun, err)
-				}
-				loadedCount.Add(int64(counts.Created + counts.Existing))
-				return nil
-			})
-		}
+func (d *Dataset) load(ctx context.Context, c rowCreator, shard Shard, loadedCount *atomic.Int64) error {
+	loadRows := func(noun string, rowCount int, create func(ctx context.Context, first, count int) (client.CreateCounts, error)) error {
+		shardFirst, shardEnd := rowCount*shard.Index/shard.getCount(), rowCount*(shard.Index+1)/shard.getCount()
+		return concurrent.RunForChunks(ctx, shardEnd-shardFirst, client.MaxBulkRows, func(ctx context.Context, first, end int) error {
+			counts, err := create(ctx, shardFirst+first, end-first)
+			if err != nil {
+				return fmt.Errorf("create %s: %w", noun, err)
+			}
+			loadedCount.Add(int64(counts.Created + counts.Existing))
+			return nil
+		})
 	}
-	loadRows("SKUs", d.SKUs, func(first, count int) (client.CreateCounts, error) {
+	err := loadRows("SKUs", d.SKUs, func(ctx context.Context, first, count int) (client.CreateCounts, error) {
 		skus := make([]client.NewSKU, count)
 		for i := range skus {
 			skus[i] = client.NewSKU{SKU: d.getSKUName(first + i), Price: getPrice(first + i), Stock: d.getInitialStock(first + i)}
@@ -93,12 +93,14 @@ func (d *Dataset) load(ctx context.Context, c *client.Client, shard Shard, loade
 		}
 		return c.CreateSKUs(ctx, skus)
 	})
-	loadRows("accounts", d.getAccountCount(), func(first, count int) (client.CreateCounts, error) {
+	if err != nil {
+		return err
+	}
+	return loadRows("accounts", d.getAccountCount(), func(ctx context.Context, first, count int) (client.CreateCounts, error) {
 		accounts := make([]client.NewAccount, count)
 		for i := range accounts {
 			accounts[i] = client.NewAccount{CustomerID: string(d.appendAccountName(nil, first+i)), Balance: d.getInitialBalance(first + i)}
 		}
 		return c.CreateAccounts(ctx, accounts)
 	})
-	return writers.Wait()
 }

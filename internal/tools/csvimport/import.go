@@ -138,8 +138,8 @@ func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress
 		doneCount += counts.Created + counts.Existing
 		onProgress(doneCount, totalCount)
 	}
-	err = runForChunks(ctx, p.creations, client.MaxBulkRows, func(ctx context.Context, rows []*row) error {
-		counts, err := createRows(ctx, store, f.options.Kind, rows)
+	err = concurrent.RunForChunks(ctx, len(p.creations), client.MaxBulkRows, func(ctx context.Context, first, end int) error {
+		counts, err := createRows(ctx, store, f.options.Kind, p.creations[first:end])
 		recordProgress(counts)
 		return err
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
 // lookupRowCount makes the names and cells of that many rows fit in one request.
@@ -67,7 +69,8 @@ func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 			matches[index].addCandidate(&f.rows[index], stored)
 		}
 	}
-	err := runForChunks(ctx, f.rows, lookupRowCount, func(ctx context.Context, rows []row) error {
+	err := concurrent.RunForChunks(ctx, len(f.rows), lookupRowCount, func(ctx context.Context, first, end int) error {
+		rows := f.rows[first:end]
 		var names []string
 		for _, r := range rows {
 			names = append(names, r.name)
