@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -42,7 +43,15 @@ func (c *checker) checkTimestampOrder(group *layout.Group, records []schema.Reco
 	// A refund or the end of a hold never precedes its subject, so it can inherit a timestamp from before a set-back.
 	isInherited := map[schema.AttemptID]bool{}
 	for _, o := range c.outcomes {
-		for _, subject := range []*outcome{o.order, o.hold} {
+		subjects := []*outcome{o.order, o.hold}
+		if o.Code == schema.Cancelled { // It takes over the attempt of a checkout, which may have named any of its customer's holds.
+			for _, other := range c.outcomes {
+				if other.Code == schema.OK && other.request.Operation == schema.Hold && bytes.Equal(other.request.Owner, o.request.Owner) {
+					subjects = append(subjects, other)
+				}
+			}
+		}
+		for _, subject := range subjects {
 			if o.request.Group == group.ID && subject != nil && subject.CreatedAt == o.CreatedAt && isSetBackBetween(&subject.Record, &o.Record) {
 				isInherited[o.Attempt] = true
 			}
