@@ -93,6 +93,10 @@ func (c *call) startAttempt(target *node) {
 	if c.isExplicitBatch {
 		c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount, 5) // HTTP/1.1 shows no progress.
 	}
+	if c.exchange.Method == http.MethodGet && errors.Is(c.lastErr, httpclient.ErrTimeout) {
+		// A write's retry joins its transaction, but a read's starts again, and would time out again.
+		c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount, 3)
+	}
 	// A shopper's checkout keeps its timeout while it can move to another node.
 	c.exchange.IsTransfer = c.isBulk || c.isExplicitBatch || c.isBatchItem && c.attemptCount >= maxFailoverCount
 	c.exchange.Cluster, c.exchange.Affinity = c.group.clusterHeader, c.group.affinity

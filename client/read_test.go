@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/client"
 )
@@ -54,5 +55,30 @@ func TestSubmitReadReportsWhatBlockingReadsDo(t *testing.T) {
 		if err := reply.DecodeRow(&row); !errors.Is(err, test.expectedErr) || row.SKU != test.expectedPath || err == nil && row.ETag != `"7"` {
 			t.Errorf("%+v returned %+v, %v", test, row, err)
 		}
+	}
+}
+
+// On slow links, a read of a popular SKU waits longer than AttemptTimeout for its reservations, at every attempt.
+func TestReadTimeoutDoublesAfterEachTimeout(t *testing.T) {
+	const attemptTimeout = 400 * time.Millisecond
+	var attemptCount atomic.Int64
+	endpoint := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/skus/popular" {
+			return
+		}
+		if attemptCount.Add(1) <= 2 {
+			<-r.Context().Done()
+		} else {
+			_, _ = fmt.Fprint(w, `{"sku":"popular"}`)
+		}
+	})
+	c := newClient(t, client.Config{Endpoints: []string{endpoint}, DisableRouting: true, AttemptTimeout: attemptTimeout, RetryTimeout: time.Minute})
+	start := time.Now()
+	if _, err := c.GetSKU(t.Context(), "popular"); err != nil {
+		t.Fatal(err)
+	}
+	// A slow machine can only lengthen the two attempts.
+	if elapsed := time.Since(start); elapsed < 3*attemptTimeout {
+		t.Errorf("two timeouts took %v, expected at least %v", elapsed, 3*attemptTimeout)
 	}
 }
