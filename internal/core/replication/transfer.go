@@ -81,7 +81,7 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	t.isVoluntary = t.isVoluntary && status.LeadTransferee != raft.None
 	t.previousCommit = status.GetCommit()
 	minAge := successorTicks << min(t.attemptCount, maxBackoffShift)
-	if g.set.planner.IsSpread() && t.attemptCount == 0 {
+	if g.set.planner.IsSpread() && t.attemptCount == 0 && !g.isUnplannedLeader(successorID) {
 		minAge = plannedSuccessorTicks
 		if isSlow { // Its rounds lengthen the ticks, and its slowness took seconds to establish.
 			minAge = 1
@@ -96,6 +96,14 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	case g.getMatchIndex(successorID) >= previousCommit: // The group commits nothing until the successor has the whole log.
 		g.startTransfer(successorID)
 	}
+}
+
+// isUnplannedLeader reports whether a successor would get the group in addition to its own, against the plan. The planned
+// member may be about to catch up or to report its lag. A leader that has failed does not wait for that.
+func (g *raftGroup) isUnplannedLeader(successorID uint64) bool {
+	member := int(successorID) - 1
+	return successorID != raft.None && g.getCondition(g.self) < liveness.Degraded &&
+		g.getPreference(member) != placement.Planned && g.set.planner.IsLeading(g.getSetMember(member))
 }
 
 // abortHopelessTransfer ends a transfer to a member that has started to drain or has exited, as when a whole zone stops.

@@ -53,7 +53,7 @@ The logs of a later sale on forty real machines, at 100,000/s with a zone cut, h
 | Finding | Change |
 |---|---|
 | The metadata group moved whenever a member's steal time crossed the bound of slowness, once three times in 0.3 s: 10 of all 25 transfers | It causes no load, so it now ignores speed. |
-| Just after the return, a very slow leader gave its group to a member that already led the other one, for 3 s. Probably the plan had chosen a returned member that had not yet reported its lag, and such a leader takes any better member at once. | None yet. A successor that is not planned and already leads should have to stay the best for 0.5 s. |
+| Just after the return, a very slow leader gave its group to a member that already led the other one, for 3 s. Probably the plan had chosen a returned member that had not yet reported its lag, and such a leader takes any better member at once. | [Such a successor must stay the best for 0.5 s.](../../bugs/replication/slow-leader-chose-busy-successor.md) |
 | One set's backlog began in the cut, when one of its three survivors lost 0.8 of its 2 cores to steal time | None. Every commit needs that member, whoever leads. |
 
 ## Snapshots use idle time

@@ -126,6 +126,9 @@ func (p *Planner) GetPreference(group, member int) Preference {
 	return Neutral
 }
 
+// IsLeading reports whether member leads any group of the View.
+func (p *Planner) IsLeading(member int) bool { return p.assignment.members[member].groupCount > 0 }
+
 // CanForward reports whether member has room for the clients of a busy leader. One that leads or is very slow would
 // delay them more than the leader does.
 func (p *Planner) CanForward(member int) bool {
