@@ -157,3 +157,23 @@ func TestHiddenNeighborsRaiseP99AsExpected(t *testing.T) {
 	p99 := checkGoodputInEachSecond(t, 2, 2*normalP99)
 	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the goodput is kept, and p99 is at most twice the normal one"), p99 > normalP99, "a p99 of %v without an overload", p99)
 }
+
+// The nodes commit at most about 55,000/s. The model has the retries of a storm, but not its connections.
+func TestRetriesDelayRecoveryFromPauseAsExpected(t *testing.T) {
+	t.Parallel()
+	const clientTimeout = 500 * time.Millisecond
+	c := Start(Options{Seed: 1, SharedCoreCount: 2})
+	nodes := slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))
+	c.SetLoad(Load{Rate: 28_000, IsUnrouted: true, KeepsHTTP2: true, MaxAttemptCount: 6})
+	c.Run(2 * time.Second)
+	c.SetConditions(Conditions{StoppedPercent: 100}, nodes...)
+	c.Run(2 * time.Second)
+	c.SetConditions(Conditions{}, nodes...)
+	c.Run(3 * time.Second)
+	fourthSecond := c.Run(time.Second)
+	c.Run(3 * time.Second)
+	last := c.Run(time.Second).Summarize()
+	expectSummary(t, "the eighth second", last, last.P99 < clientTimeout)
+	s := fourthSecond.Summarize()
+	knownissue.ExpectFailure(t, knownissue.Deterministic, s.P99 > clientTimeout, "the fourth second after the pause: %v, expected a p99 within %v", s, clientTimeout)
+}

@@ -28,7 +28,7 @@
 |---|---|---|
 | Serving Raft between steps. With ten nodes on two cores, the kernel's share rose from about 25 to 28%, and single seconds fell to a third of the rate. Why those seconds fell was not traced. | It is off while other processes saturate the cores of nodes that share a machine, by the failure detector's measure. A node with its own core keeps it. | `TestLongIterationKeepsItsBatchOnContendedCores` |
 | The gateway's target had risen from 100 to 150 ms per call. A batch is answered only with its slowest call. Switched within runs, the median checkout took 207 ms against 152. | The limit of batches aims at 100 ms again. Single requests keep 150. | `TestLimitOfBatchesSettlesAtServiceTime` |
-| Also in the release: an HTTP/1.1 client sent its batches to followers while some waited for a connection to the leader. Five gateways then accepted 8,400 checkouts each. The leader shed most of them after 300 to 800 ms, and a slow host collapsed for seconds. | Batches of over 20 checkouts wait for the leader. A handshake costs less than forwarding one. | `TestBatchesStayAtLeaderThatLacksConnections` |
+| The release has the same rule: an HTTP/1.1 client sent its batches to followers while some waited for a connection to the leader. Five gateways then accepted 8,400 checkouts each. The leader shed most of them after 300 to 800 ms, and a slow host collapsed for seconds. | Batches of over 20 checkouts wait for the leader. A handshake costs less than forwarding one. | `TestBatchesStayAtLeaderThatLacksConnections` |
 
 ## Result
 
@@ -39,6 +39,9 @@ On a third host, with up to 4% steal time, each column ran at the same time:
 | 67b5aa4f | 44, 49, 38, 39, 19, 3, 39, 30 | 247, 157, 163, 133, 178, 622, 137, 57 |
 | All three fixes | 44, 48, 38, 34, 28, 32, 38, 29 | 96, 70, 198, 12, 87, 107, 67, 180 |
 | The same with a target of 150 ms | 43, 47, 41, 37, 28, 32, 31, 25 | 198, 58, 32, 40, 91, 63, 190, 174 |
+
+Four alternating runs each of the whole scenario, alone on a fourth host, **did not confirm it**. The release committed 22,000, 37,000, 45,000 and 13,000/s, and the fixed build 17,000, 22,000, 22,000 and 28,000/s.
+Seven of them had 1.1 to 2.7% steal time over all 32 cores, of which about four were in use, and the searches found capacities of 27,000 to 76,000/s. The figures of the manual therefore still need a quiet machine.
 
 The median of a 429 still often misses 50 ms. Once the gateway limits the batches, the leader has room for the scenario's single probes. So only 2 to 280 of 2,000 probes get 429, in the traces mostly while the leader tells the overload from a stall.
 
