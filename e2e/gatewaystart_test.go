@@ -18,7 +18,7 @@ func TestGatewayThatStartsWithoutMetadataGroupUsesOtherSets(t *testing.T) {
 	c.RequireNoError(c.Kill(c.RequireNodes("group:order-0")...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, gateway.Name))
 	clustertest.WaitUntil(t, "the payment group answers through the gateway", func() error {
-		err := c.GetOperator().Call(t.Context(), gateway, http.MethodGet, "/v1/accounts/absent", nil, new(any))
+		err := c.GetOperator().Call(t.Context(), gateway, http.MethodGet, "/v1/customers/absent/account", nil, new(any))
 		if response, _ := errors.AsType[*operator.ResponseError](err); response == nil || response.StatusCode != http.StatusNotFound {
 			return fmt.Errorf("the error is %w, expected the status 404", err)
 		}
