@@ -21,3 +21,5 @@ It checks before the load and again before the groups serve. The checks are plai
 **Open.** A cluster that is cut off or paused looks like a dead one, for which a restore must finish. Only a lease from outside could stop it, and it would stop every cluster that loses that service (`TestUnreachableSourceReturnsBesideRestoredClusterAsExpected`).
 
 **Test.** `TestRestoreBesideRunningSourceWithSameTokenNeedsFlag`.
+
+**Also open.** A tester (a model) rotated the storefront token after the last backup, so no point had its hash (`restore_misses_rotated_token.py`). Asking the old nodes would send the new cluster's token to addresses that it cannot authenticate.

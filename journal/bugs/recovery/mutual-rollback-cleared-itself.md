@@ -17,6 +17,7 @@ The nodes that ran the second history never saw the first, so the two runs diffe
 | Each side's own clocks | On paper: participants have no majority clock, and the databases' clocks can differ. |
 | The time of the last match with all peers | By reading: with several replica sets, one old order group can match its peers while its set is refused. The time now waits for the confirmation. |
 | Comparing any two times | 5 of 150 seeds of `TestRandomDiskHistories` failed. The volumes of a cluster that return after a second bootstrap are the earlier ones, and were refused for good. Histories now compare only if their first logged times are equal. |
+| A first time for each group | A tester (a model) repeated a resize in both histories. Its new groups had equal IDs but different first times, so the report cleared. A new group now inherits its sources' earliest (`TestTargetInheritsEarliestFirstServiceTime`). |
 
 A time that is ahead of the present one counts as unknown, so clocks that ran fast do not disable the latest disks. Clocks that are slow after the return, by more than the time between both histories' last elections, still can, if abandoned disks then start. `salvage` recovers that.
 
@@ -25,7 +26,7 @@ An operator who goes back to an abandoned history on purpose must stop all nodes
 
 **Open.**
 
-- If wrong clocks reverse the order, the argument above applies (`TestMutualRollbackAfterWrongClocksEndsWithSecondReturnAsExpected`). So it does if the histories have parted before `finalize-upgrade`.
+- If wrong clocks reverse the order, the argument above applies (`TestMutualRollbackAfterWrongClocksEndsWithSecondReturnAsExpected`). So it does if the histories have parted before `finalize-upgrade`. By reading, two different resizes that give one ID different sources can compare as two bootstraps too.
 - Before `finalize-upgrade` nothing is stored (`TestRollbackBeforeFinalizedUpgradeEndsWithSecondReturnAsExpected`). 67b5aa4f must read the log until then, and its leaders would ignore any evidence.
   It skips the retired `RollbackReport` with any content, which could carry the position. That was not built, because command types are never reused. A `PeerPoint` that the old participant lacks covers only order groups, and misleads `salvage`.
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -161,10 +162,16 @@ func (c reshardMachine) NewExport(cursor []byte, page reshard.PageBuilder) commi
 	}
 }
 
+// firstServiceTimeTag takes the place of a group's ID in an inheritance.
+const firstServiceTimeTag = math.MaxUint64
+
 func (c reshardMachine) GetInheritance() reshard.Inheritance {
 	encoded := codec.AppendInt(codec.AppendInt(c.maintainer.Append(nil), c.loggedTime), c.holdsActiveFrom)
 	for _, s := range c.leader.streams {
 		encoded = s.positions.latest.Append(codec.AppendUint(encoded, uint64(s.group)))
+	}
+	if c.serviceTime.First != 0 { // Only a command of version.Second sets it.
+		encoded = codec.AppendInt(codec.AppendUint(encoded, firstServiceTimeTag), c.serviceTime.First)
 	}
 	return reshard.Inheritance{Term: c.leader.term, State: encoded}
 }
@@ -179,7 +186,11 @@ func (c reshardMachine) Inherit(encoded []byte) {
 		c.holdsActiveFrom = holdsActiveFrom
 	}
 	for c.areSalesVerified = true; reader.HasMore(); {
-		c.state.History.RaisePeerPosition(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+		if group := reader.ReadUint(); group != firstServiceTimeTag {
+			c.state.History.RaisePeerPosition(layout.GroupID(group), replication.ReadHistoryPoint(&reader))
+		} else if first := reader.ReadInt(); c.serviceTime.First == 0 || first < c.serviceTime.First {
+			c.serviceTime.First = first // Two histories that repeat one resize must agree on it.
+		}
 	}
 }
 
