@@ -9,7 +9,7 @@ A model tried each on the current code. Real processes ran on two cores, unless 
 | U62 | A just-saturated link | The load simulator, with two changes of the detector; real TCP statistics | [Open](../../bugs/replication/just-saturated-link-kept-leader.md), also with the default groups |
 | U47 | Late expiries on starved nodes | The load simulator, also with a smaller window | [Open](../../bugs/overload/starved-nodes-delayed-expiries.md), where hardly any checkout is timely |
 | U58 | Waits in a rolling upgrade | Nine rolls from 67b5aa4f, by zone, at 8,000/s. No request failed or stayed unsent. | Partly fixed by [the prefault's pause](../../bugs/storage/prefault-stalled-first-checkouts.md). In alternating runs the roll's longest wait was 3.8, 2.4 and 1.4 s before, and 0.7, 0.4 and 0.4 s after. The rest is that of any zone's return on shared cores. The 2 s on 40 machines were not tried. They came at the first change of leaders, so a cold successor is the guess. |
-| U57 | Waits in a resize | `resize-benchmark.py` from 10 to 20 nodes and back, with 600,000 orders at 4,000/s, after that fix. No request failed, and both audits were clean. | Open, and the cause is not established. On four cores the longest waits were 570 and 463 ms, and 5 of 11 and 23 of 23 other seconds had a p99 over 50 ms, against 2 of 10 before. On two cores they were 3.9 and 1.1 s, the former before any cutover. 30 million orders did not fit the disk. It has no test of its own: the load simulator cannot resize. |
+| U57 | Waits in a resize | `resize-benchmark.py` from 10 to 20 nodes and back, with 600,000 orders at 4,000/s, after that fix. No request failed, and both audits were clean. | Open, and the cause is not established. On four cores the longest waits were 570 and 463 ms, and 5 of 11 and 23 of 23 other seconds had a p99 over 50 ms, against 2 of 10 before. On two cores they were 3.9 and 1.1 s, the former before any cutover. 30 million orders, which need 52 GB, were not tried. It has no test of its own: the load simulator cannot resize. |
 | U45 | Refusal beside intact copies | The simulator | [Open](../../bugs/recovery/three-corrupt-logs-stop-group.md). The two parts about early releases were not run. |
 | U28 | No hard bound on memory | 20,000 carts/s of 100 lines were offered for 40 s, with 100,000 in flight and the payment database paused for 20 s. | Not reproduced: the nodes peaked at 502 to 872 MiB. There is still no hard bound. Neither a cgroup nor 168 million orders were tried. |
 | U24 | A restarted node stays `recovering` | 41 kills and restarts at 5,000/s: plain, with a reboot, or with an empty disk | Not reproduced. The cluster was healthy after at most 2.3 s, and all 500,000 checkouts committed. Broken snapshot streams were not tried. |
