@@ -35,6 +35,8 @@ type request struct {
 	isBulk bool
 	// wait is how long the server may hold the request, which extends its timeouts.
 	wait time.Duration
+	// onSilence, unless it is nil, is called while a PATCH stays at a silent node. It must not block.
+	onSilence func(*node)
 }
 
 // call is a request with its attempts. Every request of the API, single or in a batch, goes through one loop:
@@ -52,6 +54,7 @@ type call struct {
 	isExplicitBatch bool
 	// contextDone is the Done channel of a batch item's context. It is nil if that cannot end.
 	contextDone <-chan struct{}
+	onSilence   func(*node)
 
 	// deadline is the end of Config.RetryTimeout.
 	deadline     time.Duration
@@ -73,7 +76,7 @@ type call struct {
 // initialize prepares a new or finished call.
 func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	*c = call{
-		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk,
+		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk, onSilence: r.onSilence,
 		deadline: httpclient.Now() + client.config.RetryTimeout + r.wait, wait: r.wait, lastBody: c.lastBody[:0],
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
@@ -133,10 +136,13 @@ func (c *call) HandleStall(isSilent bool) error {
 	switch {
 	case !isSuspect, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
 		return nil
-	case !isDeposed && c.exchange.Method == http.MethodPatch:
-		return nil // Only this attempt's response can tell whether it applied: a second one may get 412 either way.
 	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
 		return nil
+	case !isDeposed && c.exchange.Method == http.MethodPatch:
+		if isSilent && c.onSilence != nil {
+			c.onSilence(c.node)
+		}
+		return nil // Only this attempt's response can tell whether it applied: a second one may get 412 either way.
 	case isSilent:
 		return errSilent
 	case isDeposed:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -60,8 +61,52 @@ func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SK
 		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch, PrefersMinimal: patch.OmitStock},
 		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
 	}
-	// A 412 after an unanswered attempt stays unknown. Reading the SKU cannot tell whose patch set its values.
-	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)
+	if err = cmp.Or(validateName("sku", sku), err); err != nil {
+		return nil, err
+	}
+	return c.fetchWithHedge(ctx, r)
+}
+
+// fetchWithHedge sends a second copy of a patch to another node once the first one's is silent. At most one copy applies,
+// so a success is final. The other copy can cause a 412, which therefore counts only if both get it.
+// Reading the SKU cannot tell whose patch set its values.
+func (c *Client) fetchWithHedge(ctx context.Context, r *request) (*SKU, error) {
+	type result struct {
+		sku *SKU
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, silentNodes := make(chan result, 2), make(chan *node, 1)
+	send := func(r *request) {
+		sku, err := fetch[SKU](ctx, c, r)
+		results <- result{sku, err}
+	}
+	first := *r
+	first.onSilence = func(n *node) {
+		select {
+		case silentNodes <- n:
+		default:
+		}
+	}
+	go send(&first)
+	var failure error
+	for pendingCount, hedgeTrigger := 1, silentNodes; pendingCount > 0; {
+		select {
+		case n := <-hedgeTrigger:
+			n.recordFailure(0, errSilent)
+			pendingCount, hedgeTrigger = pendingCount+1, nil
+			go send(r)
+		case finished := <-results:
+			if finished.err == nil {
+				return finished.sku, nil
+			}
+			if pendingCount--; failure == nil || errors.Is(finished.err, ErrOutcomeUnknown) {
+				failure = finished.err
+			}
+		}
+	}
+	return nil, failure
 }
 
 func (p *SKUPatch) encode() ([]byte, error) {

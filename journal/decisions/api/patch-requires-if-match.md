@@ -36,6 +36,8 @@ node as unready. A patch now leaves early only a replaced leader, and none of th
 (`TestPatchLeavesStalledNodeOnlyIfItIsDeposed`). The cost: at a paused follower, or a leader that only the client cannot reach,
 it waits for up to `BulkAttemptTimeout`. The first guesses, a gateway's resend and a leadership transfer, were wrong: no attempt got 503.
 
+That wait is [now hedged](../../bugs/client/patch-waited-at-silent-node.md).
+
 ## The stock in the response
 
 A patch applies at once, but its response has the exact stock, which is unknown while a failed order group has a checkout in doubt.
