@@ -47,3 +47,9 @@ term of the election. In 2,000 simulated starts with a stalled first leader, no 
 
 One of 3,000 new simulator seeds (710433, at a193b9c8) reported `decreasing time`. The checker was wrong. A checkout never precedes its hold, so it can have a timestamp from before the clocks were set back, and the checker allowed that.
 But a cancellation had taken over such an attempt, and its record names no hold. The checker now allows it the timestamp of any hold of that customer from before a set-back.
+
+## After a start
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestReleaseFixturesWithoutLossPassVerification` | It ran `status` once, under a second after the start. The five groups of the order set were moving to their preferred leader, which was a candidate and won. All disks had been verified. | `status --wait`, as in the other tests. A failed verification is permanent, so it still fails. |
