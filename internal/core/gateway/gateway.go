@@ -70,8 +70,8 @@ type groupState struct {
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
 	pathDelay time.Duration
 	// leaderResponseCount is the number of messages with responses from its presumed leader.
-	leaderResponseCount atomic.Uint64
-	isRetired           bool
+	leaderResponseCount             atomic.Uint64
+	isRetired, hasCallsAwaitingHint bool
 }
 
 // Gateway is the actor at one of a node's gateway ports.
@@ -195,6 +195,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		if isChanged {
 			g.sendToNewLeader(group)
 		}
+		g.sendCallsAwaitingHint(group)
 	}
 }
 
@@ -218,7 +219,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 			submission.refuseCall(call, schema.Overloaded)
 		case submission.isShareable(priority) && g.shareRead(submission):
 		default:
-			g.sendCall(g.addPending(call, submission, priority))
+			g.sendFirstCopy(g.addPending(call, submission, priority))
 		}
 	}
 	submission.finishCall()

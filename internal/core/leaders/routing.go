@@ -42,6 +42,8 @@ type leaderView struct {
 	requestedAt time.Time
 	// confirmedCount is queryCount when a hint last named this leader and term.
 	confirmedCount int
+	// watchedUntil is one queryInterval before the end of the subscription of the last query that a hint has followed.
+	watchedUntil time.Time
 }
 
 // Tracker is one actor's view of the leaders.
@@ -90,6 +92,11 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 		leader.Node = layout.NodeID(leaders[group].node.Load())
 	}
 	return leader
+}
+
+// IsWatched reports whether members of the group have named its leader, and will announce a change.
+func (t *Tracker) IsWatched(now time.Time, group layout.GroupID) bool {
+	return now.Before(t.leaders[group].watchedUntil)
 }
 
 // ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
@@ -162,9 +169,9 @@ func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isCha
 	if term <= view.term && !isKnown && !isOutdated {
 		return 0, false
 	}
-	view.confirmedCount = view.queryCount
+	view.confirmedCount, view.watchedUntil = view.queryCount, view.queriedAt.Add(watchDuration-queryInterval)
 	if isKnown {
-		return 0, false
+		return layout.GroupID(index), false
 	}
 	isChanged = view.node.Swap(node) != node || view.term != 0 || t.IsFirstHintChange
 	view.term = term

@@ -21,10 +21,16 @@ Nothing applied twice.
 - **Tests:** `TestPlannedStopWaitsForWitnessOfCreation`, `TestStopWaitsLongerOnlyForUnkeyedWrites`.
 - **Cost:** a stop takes up to 2 s longer if such a write waits for a group that is down. New ones wait meanwhile, and all other requests are served.
 
-## Open: a gateway that has not heard of the transfer
+## A gateway that has not heard of the transfer
 
 One simulator seed in 60 still failed when nodes exited at once. A gateway without recent traffic sends its next write to the exited node, and then to the new leader. It cannot know that the first copy never arrived.
 A new row or a matching `If-Match` proves that, so those succeed. But a creation that includes an existing row gets 503, as does a `PATCH` that deserves 412. A retry gets the right answer.
 
-No fix was built. A longer life for the draining node helps only gateways that send in that time. `PeerDown` is only a hint, and cannot prove that a copy was not delivered.
-A fix needs the transport to report the messages that it has never written. `TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected` shows it.
+- **Fix:** the gateway avoids that first copy. Unless members of the group have named its leader within the last 750 ms, and so will announce a change, it asks them first. After 250 ms without a hint it sends the write anyway.
+  Each such write renews the subscription, so a steady writer waits once. No message is new, so it works with nodes of earlier releases.
+- **Rejected:** a longer life for the draining node, which helps only gateways that send in that time; proving that a copy was not delivered, which `PeerDown` cannot; a `Ping`, which only order groups answer; and a broadcast by the stopping node, which misses a gateway that starts later.
+- **Tests:** `TestRepeatedCreationAtIdleGatewaySucceedsAfterPlannedStop`, `TestUnkeyedWriteWaitsForHintOnlyWithoutSubscription`.
+- **Cost:** one round trip for a patch or a bulk creation after 750 ms without one, unless the gateway's node leads the group.
+
+**With both fixes,** the tester's script ran 88 stops on four saturated cores. Four writes failed together, when the failure detector replaced a starved leader outside any stop. One more failed in a run without logs, and is unexplained.
+A transfer that is not part of a stop, such as the one back to a restarted node, still waits only 200 ms.
