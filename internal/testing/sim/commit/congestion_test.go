@@ -37,7 +37,10 @@ func isPaymentPrepare(m message.Message) bool {
 
 func TestSlowParticipantIsNotSentItsBacklogAgain(t *testing.T) {
 	runScriptOnAllLayouts(t, func(s *sim.Scenario) {
-		s.HoldMessages(isPaymentPrepare)
+		s.HoldMessages(func(m message.Message) bool { // A batch that overtook the held ones would show their loss.
+			messageType, _ := m.Open()
+			return isPaymentPrepare(m) || len(s.Held) > 0 && messageType == message.StreamBatch && m.To == s.Held[0].To
+		})
 		checkouts := sendBacklog(s)
 		s.RunFor(400 * time.Millisecond)
 		const maxProbeCount = 9
