@@ -70,8 +70,8 @@ type groupState struct {
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
 	pathDelay time.Duration
 	// leaderResponseCount is the number of messages with responses from its presumed leader.
-	leaderResponseCount             atomic.Uint64
-	isRetired, hasCallsAwaitingHint bool
+	leaderResponseCount atomic.Uint64
+	isRetired           bool
 }
 
 // Gateway is the actor at one of a node's gateway ports.
@@ -195,7 +195,6 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		if isChanged {
 			g.sendToNewLeader(group)
 		}
-		g.sendCallsAwaitingHint(group)
 	}
 }
 
@@ -219,7 +218,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 			submission.refuseCall(call, schema.Overloaded)
 		case submission.isShareable(priority) && g.shareRead(submission):
 		default:
-			g.sendFirstCopy(g.addPending(call, submission, priority))
+			g.sendCall(g.addPending(call, submission, priority))
 		}
 	}
 	submission.finishCall()

@@ -53,8 +53,6 @@ func newQueueModel() *queueModel {
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
 			m.server.Receive(m.now, 0, &reader)
-		} else if messageType == message.LeaderQuery && sent.To.Node == leaderNode {
-			m.gateway.Receive(m.gateway.clock, message.Message{From: sent.To, Payload: []byte{byte(message.LeaderHint), 0, 0, 0}})
 		}
 	})}, rand.New(rand.NewPCG(1, 1)))
 	m.responder = rpc.NewResponder(message.Outbox{

@@ -30,7 +30,7 @@ func (g *Gateway) setLayout(next *layout.Layout) {
 	g.sharedGroups.Store(&groups)
 	for id, p := range g.listPending() {
 		// A write without a key first waits for the refusal of its copy, without which its result would be uncertain.
-		if g.groups[p.group].isRetired && (p.unrefusedCount == 0 || !p.isUnkeyedWrite()) {
+		if g.groups[p.group].isRetired && (p.unrefusedCount == 0 || !isCreation(p.getOperation()) && p.getOperation() != schema.PatchSKU) {
 			g.moveCall(id, p)
 		}
 	}

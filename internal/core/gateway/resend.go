@@ -84,9 +84,6 @@ func (g *Gateway) receiveRefusal(p *pendingCall, code schema.Code) {
 // isOverdue reports whether another copy may be sent.
 func (g *Gateway) isOverdue(p *pendingCall) bool {
 	age, timeout := g.now-p.sentAt, g.getFlow(p).getResendTimeout()
-	if p.awaitsHint() {
-		return age >= maxHintWait
-	}
 	if p.isRefused {
 		return age >= refusalDelay
 	}

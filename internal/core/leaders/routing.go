@@ -42,8 +42,6 @@ type leaderView struct {
 	requestedAt time.Time
 	// confirmedCount is queryCount when a hint last named this leader and term.
 	confirmedCount int
-	// watchedUntil is one queryInterval before the end of the subscription of the last query that a hint has followed.
-	watchedUntil time.Time
 }
 
 // Tracker is one actor's view of the leaders.
@@ -92,11 +90,6 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 		leader.Node = layout.NodeID(leaders[group].node.Load())
 	}
 	return leader
-}
-
-// IsWatched reports whether members of the group have named its leader, and will announce a change.
-func (t *Tracker) IsWatched(now time.Time, group layout.GroupID) bool {
-	return now.Before(t.leaders[group].watchedUntil)
 }
 
 // ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
@@ -169,9 +162,9 @@ func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isCha
 	if term <= view.term && !isKnown && !isOutdated {
 		return 0, false
 	}
-	view.confirmedCount, view.watchedUntil = view.queryCount, view.queriedAt.Add(watchDuration-queryInterval)
+	view.confirmedCount = view.queryCount
 	if isKnown {
-		return layout.GroupID(index), false
+		return 0, false
 	}
 	isChanged = view.node.Swap(node) != node || view.term != 0 || t.IsFirstHintChange
 	view.term = term

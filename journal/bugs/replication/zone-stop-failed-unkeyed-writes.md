@@ -21,16 +21,23 @@ Nothing applied twice.
 - **Tests:** `TestPlannedStopWaitsForWitnessOfCreation`, `TestStopWaitsLongerOnlyForUnkeyedWrites`.
 - **Cost:** a stop takes up to 2 s longer if such a write waits for a group that is down. New ones wait meanwhile, and all other requests are served.
 
-## A gateway that has not heard of the transfer
+With it, the tester's script ran 88 stops on four saturated cores, in a build that also had the attempt below. Four writes failed together, when the failure detector replaced a starved leader outside any stop.
+One more failed in a run without logs, and is unexplained. A transfer that is not part of a stop, such as the one back to a restarted node, still waits only 200 ms.
+
+## Open: a gateway that has not heard of the transfer
 
 One simulator seed in 60 still failed when nodes exited at once. A gateway without recent traffic sends its next write to the exited node, and then to the new leader. It cannot know that the first copy never arrived.
 A new row or a matching `If-Match` proves that, so those succeed. But a creation that includes an existing row gets 503, as does a `PATCH` that deserves 412. A retry gets the right answer.
 
-- **Fix:** the gateway avoids that first copy. Unless members of the group have named its leader within the last 750 ms, and so will announce a change, it asks them first. After 250 ms without a hint it sends the write anyway.
-  Each such write renews the subscription, so a steady writer waits once. No message is new, so it works with nodes of earlier releases.
-- **Rejected:** a longer life for the draining node, which helps only gateways that send in that time; proving that a copy was not delivered, which `PeerDown` cannot; a `Ping`, which only order groups answer; and a broadcast by the stopping node, which misses a gateway that starts later.
-- **Tests:** `TestRepeatedCreationAtIdleGatewaySucceedsAfterPlannedStop`, `TestUnkeyedWriteWaitsForHintOnlyWithoutSubscription`.
-- **Cost:** one round trip for a patch or a bulk creation after 750 ms without one, unless the gateway's node leads the group.
+A longer life for the draining node helps only gateways that send in that time. `PeerDown` is only a hint, and cannot prove that a copy was not delivered.
+A fix needs the transport to report the messages that it has never written. `TestRepeatedCreationAtIdleGatewayFailsAfterPlannedStopAsExpected` shows it.
 
-**With both fixes,** the tester's script ran 88 stops on four saturated cores. Four writes failed together, when the failure detector replaced a starved leader outside any stop. One more failed in a run without logs, and is unexplained.
-A transfer that is not part of a stop, such as the one back to a restarted node, still waits only 200 ms.
+**Failed: asking for the leader first.** The commit "Ask for the leader before an idle gateway sends a write without a key" held the first copy until members had named the leader, unless they had done so within 750 ms.
+Each such write renewed that subscription. It passed the test above, and the next commit but one removes it:
+
+- The renewing query races with the first copy. If its answer has a new term, the gateway sends a second copy to the same leader, and the count is uncertain. `TestRegisteredOperationIsIdempotentAcrossRestart` showed that. A next attempt should renew only after the answer, or wait for every hint.
+- Its queries shift every simulated scenario, whose setup creates rows. Five more tests then failed, and some packages were not run. `TestSlowParticipantIsNotSentItsBacklogAgain` was wrong, and is fixed.
+  `TestTickDoesNotEndCampaignThatStartedWithIt` and `TestExpiringBundlesAcrossGroupsLeaveNoHoldWithoutOutcome` also fail without the change, with the seeds 6 and 4.
+  `TestExpiriesOverVerySlowLinksLeaveNoHoldWithoutOutcome` and `TestExpiriesOfBundlesStarveDeclinesAsExpected` pass 12 seeds without it, and were not examined.
+
+A `Ping` cannot replace the query, since only order groups answer it.
