@@ -186,7 +186,7 @@ func TestTimeoutsLimitGatewayOnlyWithLateAnswers(t *testing.T) {
 		m := newQueueModel()
 		m.run(time.Second, 1, 100)
 		submissions, isShedding := map[int]*Submission{}, false
-		for millisecond := range 1200 {
+		for millisecond := range 1500 {
 			m.latency = time.Duration(900+millisecond) * time.Millisecond / 3 // The queue grows.
 			if millisecond%test.checkoutInterval == 0 {
 				submissions[millisecond] = m.submitCheckouts(1)
@@ -197,8 +197,9 @@ func TestTimeoutsLimitGatewayOnlyWithLateAnswers(t *testing.T) {
 			m.run(time.Millisecond, 0, test.capacity)
 			isShedding = isShedding || m.gateway.IsShedding(admission.Write, 0, 0)
 		}
-		if isShedding != test.isShedding {
-			t.Errorf("%+v: IsShedding is %t", test, isShedding)
+		// A limit that does not bind yet would shed the next burst.
+		if isLimited := len(m.gateway.limitedCredits) > 0; isShedding != test.isShedding || isLimited != test.isShedding {
+			t.Errorf("%+v: IsShedding is %t, and isLimited %t", test, isShedding, isLimited)
 		}
 	}
 }
