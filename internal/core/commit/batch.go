@@ -158,8 +158,8 @@ type Prepare struct {
 	Request []byte
 	// QueueTimeout is set, from version.Second on, for a cart that prepares its inventory groups one at a time in their order.
 	// It is how many milliseconds its coordinator waits in a queue. HasPriority adds that it has reserved an earlier one.
-	// For a credit, QueueTimeout is the wait after which it passes the debits. HasPriority means that it has other
-	// inventory groups, and so passes them at once.
+	// For a credit, QueueTimeout is the wait after which it passes the debits. HasPriority adds that it has other
+	// participants, and must therefore also pass debits that have waited for long.
 	QueueTimeout uint32
 	HasPriority  bool
 }

@@ -14,6 +14,7 @@ const ClientTimeout = 500 * time.Millisecond
 
 // history is what the clients sent and received. Its times are logical: each call and each return has its own.
 type history struct {
+	commits  []loggedCommit
 	Requests []*ClientRequest
 	// calls has the calls with a definite response, in the order of their returns.
 	calls    []*Call

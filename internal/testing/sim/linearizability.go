@@ -57,4 +57,5 @@ func (c *checker) checkHistory() {
 			Failf("%v\nThis is the history of %s, in logical time.", err, o.name)
 		}
 	}
+	c.checkShortages()
 }

@@ -103,6 +103,7 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 		Failf("commit without a durable quorum: entry %d of term %d in group %d has been on %d disks", entry.Index, entry.Term, group, count)
 	}
 	p.checkCommandTypes(p.Layout.FindGroupByID(group), entry)
+	p.observeCommits(p.Layout.FindGroupByID(group), entry)
 	h.Committed = append(h.Committed, entry)
 }
 

@@ -38,7 +38,7 @@ The longer wait made a quarter of the expiries late at 40 ms, so the end of a ho
 
 **Cost.** Where a vote takes over 7.5 ms, a deposit, restock or refund of such a row waits longer. Beyond 150 ms it no longer counts against admission.
 
-**Open.** Nothing proves progress at an account. With 1,500 workers, 6 of 12 seeds left 1 to 16 writes without an outcome.
+**Open.** Nothing proves progress at an account. The table includes the read points. Since [their revert](read-point-declined-falsely.md), 1 of 12 seeds leaves 1 write without an outcome at 300 workers, 1 leaves 2 at 600, and 4 leave up to 3 at 1,500.
 Letting a queued cart wait although its customer has a later attempt is still untried. It needs another proof against deadlock, and against the [purchase limit's race](purchase-limit-patch-race.md).
 
 **Tests.** `TestCheckoutsOfBusyCustomersGetOutcomes` and `TestCheckoutsOfBusyCustomersStarveAsExpected` (sim), and `TestShortageDeclinesCartThatWasLastContendedElsewhere`.

@@ -5,21 +5,21 @@
 **Symptom.** Without a fault, with 2 ms between zones, bundles across two inventory groups and expiring holds, 5 to 7% of the holds took over 1 s. With 10 ms or with 200 customers, some got 503.
 
 **Cause.** An expiry was reserved at once where the queue had drained, and waited up to 700 ms at its other group. No later buyer of the first SKU could be declined meanwhile, and the bundles among them kept the other queue from draining.
-A release or a refund did the same while it held the earlier groups.
 
-**Fix.** A credit with several inventory groups waits in no queue. With [read points](../../decisions/commit/read-points.md) that delays no waiting debit. It uses `Prepare.HasPriority`, and so needs cluster version 2.
+**Fix.** An expiry with several groups waits for at most six vote latencies, in which a queue that depends on no other one drains. The 700 ms remain for slow links.
 
-The simulator, 500 holds/s, a fifth of the granted ones released, three seeds:
+The simulator, two seeds. The first three loads are 500 holds/s over two inventory groups, and the last is `runShoppers` with four.
 
-| Option | `LinkDelay` 2 ms: p99, ms | The same with 200 customers | 7 ms: p99; slowest release |
-|---|---|---|---|
-| Read points alone | 643 to 728 | 973 to 1,394 | 1,018 to 1,872; 2,090 |
-| Such expiries pass | 251 to 259 | 239 to 384 | 663 to 696; 1,134 |
-| **All such credits pass** | 195 to 225 | 213 to 310 | 593 to 711; 704 |
+| Option | `LinkDelay` 2 ms: p99, ms | The same with 200 customers | 7 ms | 20 ms: holds without an outcome |
+|---|---|---|---|---|
+| Before | 590, 1,103 | 743, 1,238 | 691, 987 | 91, 30 |
+| Such expiries pass at once | 183, 179 | 223, 234 | 1,232, 944 | 20, 18 |
+| On fast links they wait as other credits, in the groups' order | 166, 210 | 203, 191 | 691, 987 | 91, 30 |
+| They wait 12 vote latencies | 241, 183 | 284, 278 | 938, 1,613 | 91, 30 |
+| **6 vote latencies** | 191, 280 | 213, 219 | 815, 880 | 30, 22 |
 
-On real processes with three cores, the tester's load at 400 holds/s and 200 customers had 1,050 holds over 1 s, 9 late expiries and two 503s before, and none with this fix and the later ones, once each.
-While builds used the same cores, it still had 1,144 holds over 1 s and two late expiries.
+A first fix let every credit with several groups pass at once. It relied on the [read points](read-point-declined-falsely.md), and went with them.
 
-**Test.** `TestCreditsAcrossGroupsWaitInNoQueue` (sim).
+**Test.** `TestExpiriesAcrossGroupsDelayNoBuyerOnFastLinks` (sim).
 
-**Cost.** Three bytes in the prepares of such a refund or release. These credits are not batched, so most buyers of their SKUs wait two generations.
+**Open.** It gains nothing at 7 ms, about 10 ms between zones, and at 20 ms some holds still get 503.

@@ -6,12 +6,7 @@
 
 **Cause.** A credit that passed the queue restarted the wait of all its debits. So an expiry's deadline lapsed once debits had waited for 700 ms, and each cart that yielded to its customer's next one added a generation to that wait.
 
-**Fix.** A passing credit [leaves a read point](../../decisions/commit/read-points.md), at which the waiting debits are judged. An expiry's deadline therefore always applies, and `maxDebitDelay` is gone. That entry has the numbers and the cost.
+**Open.** [Read points](../../decisions/commit/read-points.md) removed both in the simulator, but [stored false declines](read-point-declined-falsely.md), and are reverted. By that entry's argument, a credit and a decline exclude each other for two generations,
+so only shorter generations can give both. The tester's script showed no late hold in four runs of the build before them, on a busy machine.
 
-The tester's script showed no late hold in four runs of either build on a busy machine, so the evidence is the simulator's.
-
-**Tests.** `TestBundlesOfConcurrentCustomersExpireOnTime`, `TestExpiringBundlesAcrossGroupsLeaveNoHoldWithoutOutcome`, `TestCreditThatPassesQueueDelaysOnlyLaterBuyers`, `TestSellOutOverSlowLinksDelaysExpiries` and `TestSellOutOverSlowLinksDelaysExpiriesOfBundles` (sim).
-A load with many reads was no test of the points: its requests overlapped so much that the history stayed linearizable under four planted bugs. The unit test finds all four.
-
-**Open.** A hold's `expires_at` counts from the start of its attempt. From about 90 ms between zones, a hold of 1 s can wait in the queue until it is already late (`TestShortHoldsOverSlowLinksExpireLateAsExpected`).
-So the two former expected failures use holds of 2 to 4 s. With 1 to 3 s, their loads had 0 to 2 late expiries of about 450, against 40 to 129 before.
+**Tests.** `TestBundlesOfConcurrentCustomersExpireLateAsExpected` and `TestExpiringBundlesAcrossGroupsStarveDeclinesAsExpected` (sim).

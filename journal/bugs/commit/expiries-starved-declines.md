@@ -38,6 +38,6 @@ The tester's load on real processes, once each, at the same time on six cores of
 
 **Cost.** Expiries of a sold-out SKU are late on slower links again: none at a `LinkDelay` of 20 ms, up to 1% at 30 ms, and up to 5% at 40 ms. Before the fix none was late at these, and without a deadline up to 7%.
 
-**Since replaced** by [read points](expiries-or-declines-starved.md). Until then those late expiries remained, and 503s for holds of several SKUs.
+**Open.** `TestSellOutOverSlowLinksDelaysExpiriesAsExpected` has those late expiries, and `TestExpiriesOfBundlesStarveDeclinesAsExpected` the 503s that remain for holds of several SKUs.
 With two SKUs in each hold, real processes gave 503 to 753 of 2,669 requests, and 67b5aa4f to 518 of 2,735, once each.
 Shorter generations would help both. An untried way is to let a queue use a decision before the participant has logged it.

@@ -8,9 +8,9 @@
 
 **Fix.** The inventory leader averages each coordinator's time from a dequeued vote to its decision (`participant/decisionlatency.go`). One that needs 250 ms and three times the lowest average gets contested units only if no other can take them.
 
-The same average replaces a constant that defeated the read points on slow links. A debit was overdue after 500 ms, so if a generation took longer, the units went only to debits that had arrived after the point. It is now overdue after two of its coordinator's decisions, if that is longer.
+In eight seeds of the simulator, where the slow coordinator has a tenth of the carts, 450 ms then gave a p80 of 602 to 1,443 ms, no cart without an outcome, and 0 to 15 late expiries. 800 ms gave 801 to 2,820 ms, 1 to 40, and 1 to 44.
 
-The simulator, three seeds. The slow coordinator has a tenth of the carts.
+The table has three seeds. All rows but the first include the read points, which are [since reverted](read-point-declined-falsely.md), as is its last row's change.
 
 | Option | 450 ms later: p80, ms; without an outcome; late expiries | 800 ms later | All links 90 ms: holds without an outcome |
 |---|---|---|---|
@@ -20,12 +20,12 @@ The simulator, three seeds. The slow coordinator has a tenth of the carts.
 | The same, and each cart sends its queue timeout | 756 to 959; 0; 0 to 1 | 3,022 to 4,104; 345 to 684; 34 to 72 | 0 |
 | Slow coordinators last, by the average of all | 581 to 986; 0; 0 | 849 to 1,704; 0 to 1; 5 to 10 | 114 to 234 |
 | The same, and queue timeouts of 3 s | 595 to 978; 0; 0 | 1,488 to 1,704; 0; 2 to 21 | 201 to 211 |
-| **The average, also for the overdue age** | 581 to 986; 0; 0 | 849 to 1,701; 0 to 1; 5 to 9 | 0 |
+| The average, also for the age at which a debit is overdue | 581 to 986; 0; 0 | 849 to 1,701; 0 to 1; 5 to 9 | 0 |
 
 One sample at a time took over 2 s to recognize the slow coordinator. That the debits' 1.5 s lifetime caused the 503s at 90 ms was a wrong guess.
 
-**Tests.** `TestSlowerCoordinatorLeavesCartsWithoutOutcome` and `TestExpiriesOverVerySlowLinksLeaveNoHoldWithoutOutcome` (sim).
+**Tests.** The bounds of `TestSlowerCoordinatorLeavesCartsWithoutOutcomeAsExpected` and `TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected` (sim) fail without it.
 
-**Cost.** While their order group is slow, and for some dozens of its queued carts after a stall, customers get `out_of_stock` where they might have won a returned unit. On slow links, a failed coordinator's debits stay queued for six decisions instead of 1.5 s.
+**Cost.** While their order group is slow, and for some dozens of its queued carts after a stall, customers get `out_of_stock` where they might have won a returned unit.
 
 **Open.** A buyer who arrives while a slow coordinator has a credit reserved must wait for that decision, because a read may already have seen it (`TestVerySlowCoordinatorStarvesOtherGroupsBuyersAsExpected`).

@@ -23,7 +23,7 @@ lasts for at least ten vote latencies. No vote changes, only when it is cast.
 **Test.** `TestRefundsOnSlowLinksLeaveRoomForDeclines` (sim). All buyers get an answer up to 150 ms. At 200 ms, where a checkout alone takes over a second,
 declines continue, but 3 to 11% of the buyers exceed a request's 5 s.
 
-**Still open (U52).** [Read points](../../decisions/commit/read-points.md) lowered the p99 at 100 ms from 3.1 to 3.7 s to 2.8 to 2.9 s. At 200 ms, 186 to 259 of the 800 buyers had no answer before them, and 227 to 249 with them.
+**Still open (U52).** [Read points](../../decisions/commit/read-points.md), which are since reverted, lowered the p99 at 100 ms from 3.1 to 3.7 s to 2.8 to 2.9 s. At 200 ms, 186 to 259 of the 800 buyers had no answer before them, and 227 to 249 with them.
 There a decline alone takes about 2.6 s, and the two generations as long again, which no order of the queue removes. Never queueing credits left over 400 without an answer, and reserving each as soon as it is the oldest 250 to 322.
 `TestRefundsOnVerySlowLinksStarveDeclinesAsExpected` shows it.
 

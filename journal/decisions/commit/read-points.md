@@ -1,5 +1,7 @@
 # A waiting debit is judged at a read point
 
+**Reverted.** 84c430c4 has the code. It [stored false declines](../../bugs/commit/read-point-declined-falsely.md), and no variant can avoid that. The rest of this entry describes it as it was built.
+
 **Problem.** A No needed a moment at which the SKU was short however its reservations ended: two generations of reservations without a new credit, and more after each abort.
 So credits and declines excluded each other. Each earlier fix chose which of them lost: [late expiries](../../bugs/commit/contended-holds-expired-late.md), [503s](../../bugs/commit/expiries-starved-declines.md), or [some of both](../performance/expiry-batches.md).
 

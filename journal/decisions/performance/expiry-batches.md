@@ -46,7 +46,7 @@ In the simulator, one coordinator with a tenth of the carts sent its batches lat
 
 **The longest generation was the wrong guess, and is reverted.** In the second run on forty machines, a quarter of all carts, the hot SKU's share, then waited for 20 s. By the code, a stall timeout above the coordinators' 1 s
 marks no debit as overdue, so the last units pass from one aborted attempt to the next; the old estimate had ended that by falling to 0. It also [made holds expire late](../../bugs/commit/batched-expiries-were-late.md).
-Its test required all outcomes at 450 ms, and now does at 300 ms. The former load passes since [a later fix](../../bugs/commit/slow-coordinator-took-last-units.md).
+Its test required all outcomes at 450 ms, and now does at 300 ms. `TestSlowerCoordinatorLeavesCartsWithoutOutcomeAsExpected` keeps the former load.
 The third run on forty machines was as slow without it, so that livelock is not shown to have caused the second.
 
 Queues whose carts also wait at other groups keep the old age. With 500 ms, 4 of 12 seeds left over 5% of the holds without an outcome in `TestHoldsOfSeveralSoldOutSKUsExpireOnTime`.
@@ -56,7 +56,7 @@ Even the bound is five times the delay. The buyers of a sold-out SKU with return
 
 ## Designs that would remove a generation
 
-None was built then, since each breaks a guarantee or is a new protocol. A variant of the last one [followed](../commit/read-points.md).
+None was built then, since each breaks a guarantee or is a new protocol. A variant of the last one [was tried later](../commit/read-points.md), and stored false declines.
 
 | Idea | Obstacle |
 |---|---|
@@ -69,4 +69,4 @@ None was built then, since each breaks a guarantee or is a new protocol. A varia
 An independent tester (a model) counted 7 to 20 of about 400 at a `LinkDelay` of 40 ms, where none had been late and about 200 holds had got no outcome. On real processes, with 30 ms between zones and customers who send several holds at once, it counted 6, 0 and 1 of about 1,850, against none.
 
 **Tests.** `TestExpiriesOfSeveralSKUsShareGenerations`, `TestSaleWithSlowVotesNeedsFewRetries`, `TestSlowCoordinatorLeavesNoCartWithoutOutcome` and `TestContinuousExpiriesOfBundlesLeaveNoHoldWithoutOutcome`.
-`TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 200 ms.
+`TestExpiriesOfBundlesStarveDeclinesAsExpected` no longer failed reliably at a `LinkDelay` of 60 ms, and shows what remains at 120 ms.

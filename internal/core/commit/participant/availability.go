@@ -17,7 +17,7 @@ func encodeReservedAvailability(row *escrow.Row) schema.Response {
 		return schema.Response{Code: schema.Unavailable}
 	}
 	availability := schema.Availability{Row: row.Row}
-	availability.MinStock, availability.MaxStock = row.GetVisibleBounds()
+	availability.MinStock, availability.MaxStock = row.GetBounds()
 	return encodeRow(&row.Row, row.Exists, func(_ *schema.Row, buffer []byte) []byte { return availability.Append(buffer) })
 }
 

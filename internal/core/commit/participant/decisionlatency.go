@@ -29,11 +29,6 @@ func (p *Participant) observeDecision(queued *queuedPrepare) {
 	latencies[queued.coordinator] = average + (sample-average)/decisionSampleWeight
 }
 
-// estimateWait returns how long the two generations before a No take if all coordinators are like that of queued.
-func (p *Participant) estimateWait(queued *queuedPrepare) time.Duration {
-	return min(2*p.leader.decisionLatencies[queued.coordinator], maxDrainTime/expiryFactor)
-}
-
 // markSlowDebits keeps freeQuantity from the debits of slow coordinators, if others with the same priority can take it all.
 // Every buyer of the SKU would otherwise wait for a slow decision, and later for that of the hold's expiry.
 func (p *Participant) markSlowDebits(q *prepareQueue, freeQuantity int64) {

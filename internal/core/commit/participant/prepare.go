@@ -54,17 +54,13 @@ func (p *Participant) tryReserve(vote *commit.Vote, coordinator layout.GroupID, 
 	if p.mayVote() {
 		p.book.FillVote(vote, r, &prepare.Prepare, p.rules)
 		p.addPeriod(vote, r)
-		if previous != nil {
-			p.declineAtReadPoint(vote, pending, previous)
-		}
 	}
 	if change := p.findBlockedChange(pending, prepare, vote, previous); change != nil {
 		vote.IsStalled = p.enqueuePrepare(coordinator, pending, prepare, change, previous).isStalled
 		r.IsAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.Detail
 	}
 	if r.IsAccepted {
-		pending.reservation, r.ArrivalSerial = r, pending.serial
-		p.addReadPoints(r)
+		pending.reservation = r
 		p.book.Reserve(r, p.prepares.serial)
 	} else {
 		p.book.Discard(r)

@@ -11,7 +11,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
@@ -20,7 +19,6 @@ import (
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
 // A purchase with commit.Prepare.HasPriority counts as older than all others.
 // When a credit is the oldest, all queued credits are reserved together; expiries.go has the exception.
-// A credit that passes waiting debits does not delay their No: they are judged at a read point before it (escrow/timeline.go).
 // coordinator/scheduler/queueing.go shows why reservations end.
 
 const (
@@ -43,10 +41,10 @@ type prepareQueue struct {
 	heldQuantity int64
 	// drainTime estimates how long the debits need to exhaust the stock while no credit passes, or is 0.
 	drainTime time.Duration
-	// isDraining means that debits wait for reservations that have not stalled.
-	isDraining bool
-	// isShared means that a cart has waited here while it held or awaited another inventory group. The queues then delay
-	// each other, so this one's expiries do not wait for other SKUs.
+	// undrainedSince is the time from which debits have waited without a break, or the zero time.
+	undrainedSince time.Time
+	// isShared means that a prepare has waited here while it held or awaited another inventory group. The queues then delay
+	// each other, so this one's expiries wait neither for other SKUs nor beyond their deadline.
 	isShared bool
 	expiries waitingExpiries
 	debits   debitRange
@@ -56,25 +54,22 @@ type prepareQueue struct {
 type debitRange struct {
 	minAmount, maxAmount int64
 	firstQueuedAt        time.Time
-	// firstSerial and lastSerial are those of their arrivals.
-	firstSerial, lastSerial uint64
 }
 
 func (r *debitRange) add(queued *queuedPrepare) {
 	if queued.IsDebit() {
 		r.minAmount, r.maxAmount = min(cmp.Or(r.minAmount, queued.Amount), queued.Amount), max(r.maxAmount, queued.Amount)
-		r.firstSerial, r.lastSerial = min(cmp.Or(r.firstSerial, queued.pending.serial), queued.pending.serial), max(r.lastSerial, queued.pending.serial)
 		r.firstQueuedAt = message.GetEarlier(r.firstQueuedAt, queued.queuedAt)
 	}
 }
 
 // mustAllWait is true for most of a queue's life, and visits no prepare but the first. row may be nil.
 func (q *prepareQueue) mustAllWait(now time.Time, row *escrow.Row) bool {
-	if row == nil || q.isStalled || !q.isDraining || len(q.prepares) == 0 || q.prepares[0].hasLeft() || !q.prepares[0].IsDebit() {
+	if row == nil || q.isStalled || q.undrainedSince.IsZero() || len(q.prepares) == 0 || q.prepares[0].hasLeft() || !q.prepares[0].IsDebit() {
 		return false
 	}
-	lowest, _ := row.GetBounds()
-	return lowest < q.debits.minAmount && q.debits.maxAmount <= row.GetHighestSince(q.debits.firstSerial) && now.Sub(q.debits.firstQueuedAt) < expiryFactor*q.getStallTimeout()
+	lowest, highest := row.GetBounds()
+	return lowest < q.debits.minAmount && q.debits.maxAmount <= highest && now.Sub(q.debits.firstQueuedAt) < expiryFactor*q.getStallTimeout()
 }
 
 // getStallTimeout returns the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the
@@ -109,6 +104,8 @@ type queuedPrepare struct {
 	timeout time.Duration
 	// isOverdue is set by markOverdueDebits and markSlowDebits. It is never cleared, so no prepares can move between two queues forever.
 	isOverdue bool
+	// hasMoved means that it has come from another queue.
+	hasMoved bool
 	escrow.Effect
 }
 
@@ -123,15 +120,10 @@ func (d *decodedPrepare) isExpiry() bool {
 	return d.QueueTimeout > 0 && d.Changes[0].Kind != commit.Purchase
 }
 
-// isSharedCredit reports whether d is a credit with other inventory groups. It never waits, since the buyers there would wait for it.
-func (d *decodedPrepare) isSharedCredit() bool {
-	return d.HasPriority && d.Changes[0].Kind != commit.Purchase
-}
-
 func (q *queuedPrepare) hasPriority() bool { return q.rank < firstOrdinaryRank }
 
 func getRank(pending *pendingPrepare, prepare *decodedPrepare) uint64 {
-	if prepare.HasPriority {
+	if prepare.HasPriority && prepare.Changes[0].Kind == commit.Purchase {
 		return pending.serial
 	}
 	return firstOrdinaryRank + pending.serial
@@ -155,7 +147,7 @@ func (p *Participant) isBlockedBy(q *prepareQueue, rank uint64) bool {
 // findBlockedChange returns the change for which a prepare with vote must wait, or nil.
 func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *queuedPrepare) *commit.Change {
 	isShort := p.traits.IsShared && vote.Verdict == commit.Contended && vote.IsShortage
-	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0 || prepare.isSharedCredit()) {
+	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
 		return nil
 	}
 	for i := range prepare.Changes {
@@ -169,7 +161,7 @@ func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decode
 		switch q := p.leader.queuesBySKU[string(change.Name)]; {
 		case q == nil || previous != nil && q == previous.queue || change.Kind == commit.WriteOff:
 		case prepare.isExpiry():
-			if previous == nil && (len(q.expiries.prepares) > 0 || p.isBlockedBy(q, getRank(pending, prepare))) {
+			if p.isExpiryBlockedBy(q, pending, prepare, previous) {
 				return change
 			}
 		case p.isBlockedBy(q, getRank(pending, prepare)):
@@ -194,7 +186,7 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 		timeout: time.Duration(prepare.QueueTimeout) * time.Millisecond, Effect: getEffect(change),
 	}
 	if previous != nil {
-		pending.queued.queuedAt, pending.queued.isOverdue = previous.queuedAt, previous.isOverdue
+		pending.queued.queuedAt, pending.queued.isOverdue, pending.queued.hasMoved = previous.queuedAt, previous.isOverdue, true
 	}
 	q.isShared = q.isShared || prepare.HasPriority || prepare.QueueTimeout > 0 && !prepare.isExpiry()
 	if prepare.isExpiry() {
@@ -232,7 +224,7 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 		} else if len(q.prepares) > 0 && !q.isStalled {
 			wakeAt = message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout()))
 		}
-		wakeAt = message.GetEarlier(wakeAt, q.expiries.deadline)
+		wakeAt = message.GetEarlier(wakeAt, q.getExpiryDeadline(now))
 		return isEmpty
 	})
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
@@ -262,10 +254,10 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 		for _, queued := range q.prepares {
 			switch {
 			case queued.hasLeft() || !queued.IsDebit() || queued.isOverdue != isOverdue:
-			case now.Sub(queued.queuedAt) >= max(expiryFactor*max(q.getStallTimeout(), p.estimateWait(queued)), queued.timeout):
+			case now.Sub(queued.queuedAt) >= max(expiryFactor*q.getStallTimeout(), queued.timeout):
 				p.dequeuePrepare(queued, true)
 				hasChanged = true
-			case row != nil && mustDebitWait(row, queued, isBehindDebit):
+			case row != nil && mustDebitWait(row, queued.Amount, isBehindDebit):
 				isBehindDebit = !q.isStalled
 				q.debits.add(queued)
 			default:
@@ -277,10 +269,12 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	if q.prepares = slices.DeleteFunc(q.prepares, (*queuedPrepare).hasLeft); q.isStalled && !wasStalled {
 		p.reportStall(q)
 	}
-	if row != nil {
-		row.RemoveReadPoints(cmp.Or(q.debits.firstSerial, math.MaxUint64), nil).Run()
+	if !isBehindDebit {
+		q.undrainedSince = time.Time{}
+	} else if q.undrainedSince.IsZero() {
+		q.undrainedSince = now
 	}
-	if q.isDraining = isBehindDebit; len(q.prepares) > 0 && q.mayReserveCredits(now) {
+	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
 		for _, queued := range q.prepares {
 			if !queued.IsDebit() {
 				p.dequeuePrepare(queued, false)
@@ -309,7 +303,7 @@ func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *esc
 	if freeQuantity > 0 {
 		p.markSlowDebits(q, freeQuantity)
 	}
-	// Only its own latency lengthens a coordinator's timeout. In a shared queue, seniority is what completes a cart.
+	// A slow generation lengthens no coordinator's timeout. In a shared queue, seniority is what completes a cart.
 	overdueAge := commit.MinStallTimeout
 	if q.isShared {
 		overdueAge = q.getStallTimeout()
@@ -322,7 +316,7 @@ func (p *Participant) markOverdueDebits(now time.Time, q *prepareQueue, row *esc
 		}
 		switch {
 		case !queued.mayTake(freeQuantity):
-		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, max(overdueAge, p.estimateWait(queued))):
+		case laterQuantity >= freeQuantity && now.Sub(queued.queuedAt) >= cmp.Or(queued.timeout/2, overdueAge):
 			queued.isOverdue = true
 		default:
 			laterQuantity = min(laterQuantity+queued.Amount, freeQuantity)
@@ -340,40 +334,16 @@ func (p *Participant) getFreeQuantity(q *prepareQueue, row *escrow.Row) int64 {
 	return lowest
 }
 
-// mayReserveCredits lets later debits go first for drainTime, because each debit that arrives during a credit waits two generations.
-func (q *prepareQueue) mayReserveCredits(now time.Time) bool {
+// mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.
+func (q *prepareQueue) mayReserveCredits(now time.Time, hasWaitingDebit bool) bool {
 	oldest := q.prepares[0]
-	return q.isStalled || !oldest.IsDebit() && (!q.isDraining || now.Sub(oldest.queuedAt) >= q.drainTime)
+	return q.isStalled || !oldest.IsDebit() && (!hasWaitingDebit || now.Sub(oldest.queuedAt) >= q.drainTime)
 }
 
 // mustDebitWait is false if the vote is No, which needs no reservation and so delays no earlier debit.
-func mustDebitWait(row *escrow.Row, debit *queuedPrepare, isBehindDebit bool) bool {
-	lowest, _ := row.GetBounds()
-	return (isBehindDebit || debit.Amount > lowest) && debit.Amount <= row.GetHighestSince(debit.pending.serial)
-}
-
-// addReadPoints precedes the reservation of r, whose credits must not make the waiting debits wait longer.
-func (p *Participant) addReadPoints(r *escrow.Reservation) {
-	for i := 0; i < len(r.Changes) && len(p.leader.queues) > 0; i++ {
-		if change := &r.Changes[i]; change.IsCredit() {
-			if q := p.leader.queuesBySKU[string(change.Row.Name)]; q != nil && q.debits.lastSerial > 0 {
-				change.Row.AddReadPoint(p.prepares.serial, q.debits.lastSerial)
-			}
-		}
-	}
-}
-
-// declineAtReadPoint changes vote into a No if the SKU of debit has been short at some point of its wait.
-func (p *Participant) declineAtReadPoint(vote *commit.Vote, pending *pendingPrepare, debit *queuedPrepare) {
-	row := p.findRow(debit.queue.sku)
-	if vote.Verdict != commit.Contended || !debit.IsDebit() || row == nil || !row.IsReadable() {
-		return
-	}
-	if highest := row.GetHighestSince(pending.serial); debit.Amount > highest {
-		// The cause may have ended since, so it has no version.
-		vote.Verdict, vote.Code, vote.Detail, vote.CauseVersion = commit.No, schema.OutOfStock, debit.queue.sku, 0
-		vote.IsShortage, vote.MaxQuantity = true, highest
-	}
+func mustDebitWait(row *escrow.Row, amount int64, isBehindDebit bool) bool {
+	lowest, highest := row.GetBounds()
+	return amount <= highest && (isBehindDebit || amount > lowest)
 }
 
 // dequeuePrepare votes again, or moves the prepare to the queue of another SKU. An expired prepare is Contended.

@@ -49,14 +49,13 @@ func (p *Participant) expireReads(now time.Time) (wakeAt time.Time) {
 func (p *Participant) listWaitLists() (lists []*escrow.WaitList) {
 	var rows []*escrow.Row
 	for row := range p.book.ListRows() {
-		if lists = row.AppendWaitLists(lists[:0]); len(lists) > 0 {
+		if row.CountCallbacks() > 0 {
 			rows = append(rows, row)
 		}
 	}
 	slices.SortFunc(rows, func(a, b *escrow.Row) int { return bytes.Compare(a.Name, b.Name) })
-	lists = lists[:0]
 	for _, row := range rows {
-		lists = row.AppendWaitLists(lists)
+		lists = append(lists, &row.WaitList)
 	}
 	return append(lists, &p.prepares.all)
 }

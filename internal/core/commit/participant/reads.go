@@ -48,7 +48,7 @@ func (p *Participant) serveRead(_ time.Time, caller rpc.Caller, encoded []byte) 
 		return
 	}
 	if row := p.findRow(request.Owner); row != nil && request.Operation != schema.GetAvailability {
-		if p.isWaitListFull(row.GetReadList()) {
+		if p.isWaitListFull(&row.WaitList) {
 			p.responder.RespondCode(caller, schema.Throttled)
 			return
 		}
@@ -107,7 +107,7 @@ func (p *Participant) readRow(name []byte, done func(schema.Response)) {
 			done(schema.Response{Code: schema.Unavailable})
 			return
 		}
-		p.waitFor(reserved.GetReadList(), &reserved.Row, reserved.Exists, func(row *schema.Row, exists bool) {
+		p.waitFor(&reserved.WaitList, &reserved.Row, reserved.Exists, func(row *schema.Row, exists bool) {
 			done(encodeRow(row, exists, (*schema.Row).Append))
 		})
 	} else {

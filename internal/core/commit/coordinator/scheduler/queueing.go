@@ -27,7 +27,11 @@ import (
 const exclusiveRetryCount = 3
 
 // MayWait reports whether a queued attempt holds no later participant, and all earlier ones unless its queue is stalled.
+// A wait with a CreditTimeout ends by itself, and so cannot deadlock.
 func MayWait(a *twophase.Attempt) bool {
+	if a.CreditTimeout > 0 {
+		return true
+	}
 	queuedIndex := a.FindQueuedBranch()
 	for i := range a.Branches {
 		if isStarted := a.IsStarted(i); isStarted && i > queuedIndex || !isStarted && i < queuedIndex && !a.Branches[queuedIndex].Stage.IsStalled {

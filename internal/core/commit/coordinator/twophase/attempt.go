@@ -70,7 +70,8 @@ type Attempt struct {
 	// Branches has the payment group's first. It is empty if the decision needed no vote.
 	Branches  []Branch
 	startedAt time.Time
-	// CreditTimeout is positive for an expiry, which inventory reserves after at most that long in a queue. It needs no stages.
+	// CreditTimeout is positive for an expiry, which inventory reserves after at most that long in a queue. It therefore
+	// needs no stages, and may wait in all queues at once.
 	CreditTimeout time.Duration
 	// progressAge is its age at the start of its latest stage or wait in a queue, from which its timeouts count.
 	progressAge time.Duration
@@ -101,11 +102,7 @@ func (a *Attempt) IsStarted(branchIndex int) bool {
 // isOrdered reports whether a is a cart with several inventory groups, and prepares one participant at a time in their order.
 func (a *Attempt) isOrdered() bool {
 	lastIndex := len(a.Branches) - 1
-	return a.hasSeveralInventoryGroups() && int(a.Branches[lastIndex].Stage.Number) == lastIndex && a.Plan.IsCart()
-}
-
-func (a *Attempt) hasSeveralInventoryGroups() bool {
-	return len(a.Branches) > 1 && !a.Branches[len(a.Branches)-2].Stream.IsPayment()
+	return lastIndex > 0 && int(a.Branches[lastIndex].Stage.Number) == lastIndex && !a.Branches[lastIndex-1].Stream.IsPayment() && a.Plan.IsCart()
 }
 
 // FindQueuedBranch returns the index of the first branch that waits in a participant's queue, or -1.

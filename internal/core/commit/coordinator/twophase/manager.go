@@ -214,10 +214,8 @@ func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 	branch.isSent = true
 	*prepare = commit.Prepare{Sequence: a.Sequence, CreatedAt: a.CreatedAt, Changes: prepare.Changes[:0]}
 	if a.CreditTimeout > 0 {
-		prepare.QueueTimeout = uint32(max(a.CreditTimeout-2*a.EstimateVoteLatency(), time.Millisecond).Milliseconds())
-	}
-	if !branch.Stream.IsPayment() && !plan.IsCart() && a.hasSeveralInventoryGroups() {
-		prepare.HasPriority = branch.Stream.options.Outbox.VersionGate.Allows(version.Second)
+		prepare.QueueTimeout = uint32(a.getExpiryQueueTimeout().Milliseconds())
+		prepare.HasPriority = len(a.Branches) > 1
 	}
 	for i := range branch.Changes {
 		prepare.Changes = append(prepare.Changes, branch.Changes[i].Change)

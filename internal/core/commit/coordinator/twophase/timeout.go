@@ -17,6 +17,8 @@ const (
 	latencyFactor = 3
 	// queueLatencyFactor allows for variation and for three generations of reservations, of two latencies each.
 	queueLatencyFactor = 10
+	// drainLatencyFactor is those three generations.
+	drainLatencyFactor = 6
 	// backlogFactor extends the timeout while a participant answers earlier batches. An abort and a retry would add to its backlog.
 	backlogFactor = 5
 )
@@ -74,6 +76,17 @@ func (a *Attempt) getQueueTimeout() time.Duration {
 // EstimateQueueWait returns the longest wait in a queue while no transaction is in doubt.
 func (a *Attempt) EstimateQueueWait() time.Duration {
 	return queueLatencyFactor * a.EstimateVoteLatency()
+}
+
+// getExpiryQueueTimeout leaves time for the vote and the commit within the CreditTimeout. With several groups, a reservation
+// at one keeps its buyers undecided during the wait at another, so that wait lasts only as long as a queue needs to drain.
+func (a *Attempt) getExpiryQueueTimeout() time.Duration {
+	latency := a.EstimateVoteLatency()
+	timeout := a.CreditTimeout - 2*latency
+	if len(a.Branches) > 1 {
+		timeout = min(timeout, drainLatencyFactor*latency)
+	}
+	return max(timeout, time.Millisecond)
 }
 
 // HasTimeForRetry reports whether an abort and another vote would end within the CreditTimeout of a.

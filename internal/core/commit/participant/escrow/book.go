@@ -32,8 +32,7 @@ type Reservation struct {
 	// Period is that of commit.Vote.
 	Period  schema.Interval
 	Changes []ReservedChange
-	// ArrivalSerial is that of the prepare, which precedes serial if it has waited. It must be set for a row with read points.
-	ArrivalSerial, serial uint64
+	serial  uint64
 	// firstChanges backs Changes for a typical cart.
 	firstChanges [3]ReservedChange
 }
@@ -106,9 +105,6 @@ func (b *Book) Reserve(r *Reservation, serial uint64) {
 		if change.Row.reservationCount == 0 {
 			b.rows.Add(change.Row.Hint.Hash, change.Row)
 		}
-		if change.Row.timeline != nil {
-			change.Row.timeline.observeReservation(r, change)
-		}
 		b.countChange(change)
 		kept = append(kept, change)
 	}
@@ -149,9 +145,6 @@ func (b *Book) Release(r *Reservation, isCommit bool) (complete CompletedWaits) 
 			committed = &r.Changes[i].Effect
 		}
 		complete = r.Changes[i].Row.Notify(r.serial, committed, complete)
-		if timeline := r.Changes[i].Row.timeline; timeline != nil {
-			complete = timeline.observeRelease(r, r.Changes[i], committed, complete)
-		}
 	}
 	b.Discard(r)
 	return complete
@@ -194,9 +187,6 @@ func (b *Book) FillVote(vote *commit.Vote, r *Reservation, prepare *commit.Prepa
 		case verdict != commit.Yes:
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
 			vote.CauseVersion = b.getDeclineVersion(row, code, change.Amount, r.CreatedAt)
-			if code == schema.LimitExceeded {
-				row.forbidBackdating()
-			}
 			lowest, highest := row.GetBounds()
 			vote.IsShortage, vote.MaxQuantity = r.Changes[i].IsDebit() && row.IsReadable() && change.Amount > lowest, highest
 		case change.Kind == commit.Create && !row.Exists:

@@ -93,24 +93,32 @@ func TestCauseVersionChangesIfShortageMayHaveEnded(t *testing.T) {
 }
 
 func TestInheritedDebitsTakeAtMostQuantityAtTakeover(t *testing.T) {
-	m := timelineModel{quantity: 3}
-	row := m.openRow()
-	for range 4 {
-		m.reserve(row, Effect{commit.Purchase, 2}, 0)
+	b := new(Book)
+	row := b.NewRow(rowName, rowHint)
+	row.Quantity, row.Exists = 3, true
+	reserve := func(effect Effect) *Reservation {
+		r := b.NewReservation(1)
+		r.Changes = append(r.Changes, ReservedChange{row, effect})
+		b.Reserve(r, 0)
+		return r
 	}
-	for _, r := range m.reservations {
+	debit := Effect{commit.Purchase, 2}
+	inherited := []*Reservation{reserve(debit), reserve(debit), reserve(debit), reserve(debit)}
+	for _, r := range inherited {
 		r.LimitInheritedDebits()
 	}
-	m.reserve(row, Effect{commit.Supply, 5}, 0)
-	m.reserve(row, Effect{commit.WriteOff, 1}, 0) // It keeps the row open.
-	for _, test := range []struct {
-		index          int
+	reserve(Effect{commit.WriteOff, 1}) // It keeps the row open.
+	for i, test := range []struct {
+		reservation    *Reservation
 		isCommit       bool
 		expectedLowest int64
-	}{{4, true, 5}, {0, false, 5}, {0, true, 5}, {0, false, 5}, {0, false, 6}} {
-		m.release(test.index, test.isCommit)
+	}{{reserve(Effect{commit.Supply, 5}), true, 5}, {inherited[0], false, 5}, {inherited[1], true, 5}, {inherited[2], false, 5}, {inherited[3], false, 6}} {
+		if test.isCommit {
+			test.reservation.Changes[0].ChangeRow(&row.Row)
+		}
+		b.Release(test.reservation, test.isCommit)
 		if lowest, _ := row.GetBounds(); lowest != test.expectedLowest {
-			t.Fatalf("the lowest quantity is %d after %+v", lowest, test)
+			t.Fatalf("the lowest quantity is %d after step %d, expected %d", lowest, i, test.expectedLowest)
 		}
 	}
 }

@@ -79,7 +79,4 @@ func (v *causeVersions) getLimitVersion(r *Reservation) uint64 {
 func (v *causeVersions) SetVersionBase(base uint64) { v.base = base }
 
 // CountPatch follows a change of a row's attributes.
-func (v *causeVersions) CountPatch(row *Row) {
-	v.patchCounts[getCounterIndex(row)]++
-	row.forbidBackdating()
-}
+func (v *causeVersions) CountPatch(row *Row) { v.patchCounts[getCounterIndex(row)]++ }

@@ -19,9 +19,6 @@ func (e Effect) IsCard() bool { return e.Kind == commit.CardPurchase || e.Kind =
 // IsDebit reports whether e lowers the quantity.
 func (e Effect) IsDebit() bool { return e.Kind == commit.Purchase || e.Kind == commit.Withdraw }
 
-// IsCredit reports whether e raises the quantity of an existing row.
-func (e Effect) IsCredit() bool { return e.Kind == commit.Return || e.Kind == commit.Supply }
-
 // ChangeRow applies e.
 func (e Effect) ChangeRow(row *schema.Row) {
 	switch e.Kind {
@@ -59,8 +56,6 @@ type Row struct {
 	// IsLost means that damage hid the value when the row was opened. Until it is closed, votes and reads are refused.
 	IsLost    bool
 	poolIndex uint32
-	// timeline is nil until AddReadPoint.
-	timeline *timeline
 }
 
 // adjustBounds adds (sign +1) or removes (sign -1) a reserved effect.

@@ -91,13 +91,6 @@ func (l *WaitList) Notify(serial uint64, committed *Effect, complete CompletedWa
 	return complete
 }
 
-// addBackdated makes the reads from serial on wait for another reservation.
-func (l *WaitList) addBackdated(serial uint64) {
-	for i := len(l.waiters) - 1; i >= 0 && l.waiters[i].maxSerial >= serial; i-- {
-		l.waiters[i].remainingCount++
-	}
-}
-
 // CancelWaiters passes a nil row to every callback.
 func (l *WaitList) CancelWaiters() {
 	waiters := l.waiters
