@@ -223,6 +223,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
+- [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
