@@ -18,10 +18,11 @@ The nodes that ran the second history never saw the first, so the two runs diffe
 | The time of the last match with all peers | By reading: with several replica sets, one old order group can match its peers while its set is refused. The time now waits for the confirmation. |
 | Comparing any two times | 5 of 150 seeds of `TestRandomDiskHistories` failed. The volumes of a cluster that return after a second bootstrap are the earlier ones, and were refused for good. Histories now compare only if their first logged times are equal. |
 | A first time for each group | A tester (a model) repeated a resize in both histories. Its new groups had equal IDs but different first times, so the report cleared. A new group now inherits its sources' earliest (`TestTargetInheritsEarliestFirstServiceTime`). |
+| The time of the last election | That tester tried a copy out on other machines. Its disks then outranked the cluster, which had served throughout, so `status` blamed the latest disks and they stayed refused. The time is now renewed every 2 s, with a heartbeat (`TestHistoryThatKeepsServingOutranksLaterStartedCopy`). |
 
-A time that is ahead of the present one counts as unknown, so clocks that ran fast do not disable the latest disks. Clocks that are slow after the return, by more than the time between both histories' last elections, still can, if abandoned disks then start. `salvage` recovers that.
+A time that is ahead of the present one counts as unknown, so clocks that ran fast do not disable the latest disks. Clocks that are slow after the return, by more than the time between both histories' last service, still can, if abandoned disks then start. So can the disks of a copy that has run elsewhere after the cluster's own last service. `salvage` recovers both.
 
-**Cost.** From cluster version 2 on: one more log entry after a recovery, and about 13 bytes per stream in its first batches and in checkpoints.
+**Cost.** From cluster version 2 on: one more log entry after a recovery, and about 13 bytes per stream every 2 s and in checkpoints.
 An operator who goes back to an abandoned history on purpose must stop all nodes first, as for any copy.
 
 **Open.**

@@ -14,8 +14,11 @@ import (
 )
 
 // After a return to a copy, the abandoned disks and the latest ones each have entries that the others lack, and only a clock
-// tells which are which. So an order group logs its time when it serves with all its participants, and passes it on to them.
+// tells which are which. So an order group logs its time while it serves with all its participants, and passes it on to them.
 // A new history opens no stream before a command.CoordinatorReconciled has ended the earlier time.
+
+// serviceTimeInterval bounds the age of a serving history's time. A copy that is tried out elsewhere would otherwise look later.
+const serviceTimeInterval = 2 * time.Second
 
 func (l *leader) canLogServiceTime() bool {
 	return l.clock.IsKnown() && l.reconciliation.GetRefusal() == schema.OK && l.outbox.VersionGate.Allows(version.Second)
@@ -36,6 +39,16 @@ func (l *leader) proposeMissingServiceTime(now time.Time) {
 	}
 }
 
+// renewServiceTime accompanies a heartbeat, and so needs no entry or batch of its own.
+func (l *leader) renewServiceTime(now time.Time) {
+	if l.serviceTime.Last == 0 || l.state.ReconciledTerm != l.proposer.GetTerm() || !l.canLogServiceTime() {
+		return
+	}
+	if age := time.Duration(l.clock.GetTime(now)-l.serviceTime.Last) * time.Millisecond; age.Abs() >= serviceTimeInterval {
+		l.proposeReconciled(now)
+	}
+}
+
 // applyReconciled keeps no earlier time, which may be from before this history began.
 func (c *Coordinator) applyReconciled(reader *codec.Reader) {
 	if c.state.ReconciledTerm, c.serviceTime.Last = reader.ReadUint(), 0; reader.HasMore() {
@@ -45,8 +58,9 @@ func (c *Coordinator) applyReconciled(reader *codec.Reader) {
 }
 
 func (s *outgoingStream) sendServiceTime(now time.Time) {
-	if serviceTime := s.leader.serviceTime; !s.positions.hasServiceTime && serviceTime.Last != 0 && s.IsOpen() {
-		s.positions.hasServiceTime = true
+	serviceTime, sent := s.leader.serviceTime, s.positions.sentServiceTime
+	if serviceTime.Last != 0 && serviceTime.Last != sent && s.IsOpen() && (sent == 0 || s.IsReachable(now)) {
+		s.positions.sentServiceTime = serviceTime.Last
 		s.AddItem(now, serviceTime.Append([]byte{byte(commit.ServiceTimeItem)}))
 	}
 }

@@ -43,8 +43,8 @@ type streamPositions struct {
 	latest, logged replication.HistoryPoint
 	// requestedIndex is the highest reconcile.Positions.RequiredIndex whose commit.WitnessedItem is pending or sent.
 	requestedIndex uint64
-	// hasServiceTime means that the stream has a commit.ServiceTimeItem.
-	hasServiceTime bool
+	// sentServiceTime is the Last of the stream's latest commit.ServiceTimeItem, or 0.
+	sentServiceTime int64
 }
 
 // isUnshared reports whether no payment group has evidence of a record's outcome. The abort of a declined attempt is no
@@ -112,6 +112,7 @@ func (l *leader) flushPositions(now time.Time) (wakeAt time.Time) {
 		h.dueAt = now.Add(heartbeatInterval - time.Duration(now.UnixNano())%heartbeatInterval)
 		if !h.isProposed && l.getRefusal() == schema.OK {
 			l.proposeHeartbeat()
+			l.renewServiceTime(now)
 		}
 	}
 	return l.heartbeat.dueAt

@@ -98,3 +98,30 @@ func TestAbandonedPeerWithFutureTimeLeavesNoEvidenceOnLatestDisks(t *testing.T) 
 		})
 	}
 }
+
+// A copy that has run elsewhere is started later than the cluster's last election, but the cluster has served since.
+func TestHistoryThatKeepsServingOutranksLaterStartedCopy(t *testing.T) {
+	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+		common := s.CopyCluster()
+		setClocks := func(offset time.Duration) {
+			for _, n := range s.ListMembers(sim.OrderGroup) {
+				n.SetClock(offset)
+			}
+		}
+		// The simulator has one set of machines, so the copy runs first, with the clocks of a later time.
+		setClocks(15 * time.Second)
+		s.ClearFaultsAndWaitForRecovery()
+		s.RunFor(2 * time.Second)
+		drill, _ := splitCopies(s.CopyCluster(), sim.PaymentGroup)
+		setClocks(0)
+		s.RestoreGroups(common...)
+		s.ExecuteCheckouts("current", 1)
+		s.RunFor(25 * time.Second)
+		latest, _ := splitCopies(s.CopyCluster(), sim.PaymentGroup)
+		s.RestoreGroups(drill...)
+		s.RunUntil("a mismatch", func() bool { return describeRollback(s, sim.OrderGroup) != "" })
+		s.RunFor(2 * time.Second)
+		s.RestoreGroups(latest...)
+		s.RequireSold(1)
+	})
+}
