@@ -220,12 +220,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
+- [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
-- [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
+- [Review of loosened and changed tests](experiments/testing/review-of-loosened-tests.md)
+- [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
 - [Review of the fixes of salvage, the clients and import](experiments/testing/review-of-salvage-client-and-import-fixes.md)
@@ -275,6 +277,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`PatchSKU` could not stop a sale while an order group was down](bugs/api/patch-waited-for-failed-group.md)
 - [Plain connections outlived a reload that enabled TLS](bugs/api/plain-connections-after-tls.md)
 - [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
+- [Through HAProxy, the p99 can stay near 175 ms after a stall (open)](bugs/api/proxy-abandons-slow-handshakes.md)
 - [HAProxy discarded a batch's partial answer](bugs/api/proxy-discarded-partial-batches.md)
 - [An HAProxy file that was written from a node's export accepted retired keys](bugs/api/proxy-file-from-export-accepted-retired-key.md)
 - [HAProxy 3.3 would refuse the generated file](bugs/api/proxy-file-repeated-section-name.md)
@@ -373,7 +376,9 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A large batch never finished on a slow link](bugs/client/large-batch-on-slow-link.md)
 - [A loopback alias exposed the token](bugs/client/loopback-alias-exposes-token.md)
 - [A partial DNS failure closed the Go client's working connections](bugs/client/partial-dns-answer-closed-connection.md)
+- [`PatchSKU` waited 10 s at a paused node (U60)](bugs/client/patch-waited-at-silent-node.md)
 - [A consumer of 47213b0 captures an order again at a partial refund (N114, U4)](bugs/client/previous-consumer-captures-partial-refund.md)
+- [With 70 ms on all links, 6% of `bench`'s reads timed out](bugs/client/reads-timed-out-on-slow-links.md)
 - [After a restore, a retry was captured twice on one authorization (N107)](bugs/client/restore-repeated-capture.md)
 - [The TypeScript client relied on defaults of node:http2](bugs/client/typescript-client-connections.md)
 - [The TypeScript client dropped response bodies over TLS](bugs/client/typescript-dropped-bodies-over-tls.md)
@@ -432,6 +437,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A patch between two checkouts broke a purchase limit](bugs/commit/purchase-limit-patch-race.md)
 - [A queued attempt was decided twice, and its request charged twice](bugs/commit/queued-attempt-decided-twice.md)
 - [The inventory queues delayed carts that could have been decided](bugs/commit/queues-delayed-unrelated-carts.md)
+- [A read point declined a cart although the committed stock was never short](bugs/commit/read-point-declined-falsely.md)
 - [Refunds from many order groups kept a SKU contended](bugs/commit/refunds-kept-sku-contended.md)
 - [Refunds of the limited SKU starved a purchase-limit decline](bugs/commit/refunds-of-limited-sku-starved-decline.md)
 - [A customer's refunds of another SKU starved a purchase-limit decline](bugs/commit/refunds-starved-limit-decline.md)
@@ -470,6 +476,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
 - [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
 - [A flood of batches starved the gateway's answers](bugs/overload/flood-of-batches-starved-answers.md)
+- [One client with many customers gets other shoppers 429 (U55, open)](bugs/overload/flooding-client-shed-other-shoppers.md)
 - [`scenario overload` committed a quarter less than release 67b5aa4f](bugs/overload/goodput-fell-on-shared-cores.md)
 - [After a stall, a node with TLS completed no handshake (N139)](bugs/overload/handshakes-for-departed-clients.md)
 - [A burst of large holds' expiries stopped all checkouts (N142)](bugs/overload/large-expiries-stopped-checkouts.md)
@@ -481,6 +488,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [A group's 429s during its outage shed the batches of healthy groups (U54)](bugs/overload/outage-refusals-shed-other-batches.md)
 - [Paced handshakes outlasted their stall](bugs/overload/paced-handshakes-outlasted-stall.md)
 - [Large pages paused for a link's latency, and starved small ones](bugs/overload/pages-paused-for-link-latency.md)
 - [Answers to probes, or a slow link, shed checkouts (N145, U53)](bugs/overload/probes-counted-as-late-writes.md)
@@ -488,13 +496,16 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One failover stopped all checkouts through `haproxy --certificate` (N138)](bugs/overload/proxy-tls-collapse.md)
 - [A rise of the demand behind a slow link was shed](bugs/overload/rising-demand-on-slow-link-was-shed.md)
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
+- [A new leader shed the retries of its failover after a stall of just under 500 ms](bugs/overload/second-stall-of-new-leader-became-overload.md)
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
 - [A slight overload was detected only after clients timed out](bugs/overload/slight-overload-was-detected-late.md)
+- [Above half of the capacity, recovery from a pause takes over 3 s (open)](bugs/overload/slow-recovery-above-half-capacity.md)
 - [A short stall at peak became a lasting overload](bugs/overload/stall-at-peak-became-overload.md)
 - [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
 - [Three load tests held only at some seeds](bugs/overload/starved-leader-detected-overload-late.md)
+- [Checkouts on starved nodes delay expiries (U47, open)](bugs/overload/starved-nodes-delayed-expiries.md)
 - [Requests without an answer for two minutes](bugs/overload/unanswered-on-starved-cores.md)
 - [A slow link with a varying delay shed checkouts (U53)](bugs/overload/varying-link-delay-shed-checkouts.md)
 - [One waiting item gave 701 other items of a large batch 503](bugs/overload/waiting-item-failed-large-batch.md)
@@ -507,6 +518,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md) (superseded)
 - [U2, U14: `bootstrap` formed a second cluster on images of its disks](bugs/recovery/bootstrap-on-disk-images.md)
 - [Cancellations during a payment outage blocked unrelated reads](bugs/recovery/cancellations-blocked-other-reads.md)
+- [Writes that move no money need the payment database (U49, open)](bugs/recovery/cancellations-need-payment-database.md)
 - [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md) (superseded)
 - [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md) (superseded)
 - [A consistent copy made just after a rollback needed `trust-disk`](bugs/recovery/copy-kept-ended-accusation.md) (superseded)
@@ -583,6 +595,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`salvage` revived an aborted sale, dropped an acknowledged hold, and reversed refund events (N128, U9, U10)](bugs/recovery/salvage-misjudged-tails.md)
 - [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md) (superseded)
 - [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md) (superseded)
+- [Three corrupt logs stop a group whose entries are all intact somewhere (U45, open)](bugs/recovery/three-corrupt-logs-stop-group.md)
 - [`trust-disk` waited for a checkpoint whose only source had died](bugs/recovery/trust-disk-awaited-dead-checkpoint-source.md) (superseded)
 - [The runbook said that a restart ends the consent of `trust-disk`](bugs/recovery/trust-disk-consent-outlived-restart.md) (superseded)
 - [`trust-disk` discarded a member's own log while its checkpoint was being transferred](bugs/recovery/trust-disk-discarded-own-log-during-transfer.md) (superseded)
@@ -606,11 +619,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [A catch-up over slow links deposed its leader](bugs/replication/catch-up-deposed-slow-leader.md)
 - [A disk stall under load delayed a later failover by 12 s](bugs/replication/disk-stall-delayed-later-failover.md)
+- [A leader whose link is just saturated keeps its groups (U62, open)](bugs/replication/just-saturated-link-kept-leader.md)
 - [After a zone had resumed, the next failover took 3 to 5 s](bugs/replication/outage-delayed-next-failover.md)
 - [A leader that reached one follower kept leading, and stopped all checkouts](bugs/replication/relayed-leader-kept-leading.md)
 - [A saturated leader was replaced during one long iteration](bugs/replication/saturated-leader-silence.md)
 - [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
 - [Saturation hides a slow leader](bugs/replication/saturation-hid-slow-leader.md)
+- [A very slow leader handed its group to a member that already led](bugs/replication/slow-leader-chose-busy-successor.md)
 - [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
 - [A delay on all links replaced busy leaders repeatedly](bugs/replication/uniform-delay-replaced-busy-leaders.md)
 - [Planned restarts of a zone failed `PATCH` and bulk creation (N166)](bugs/replication/zone-stop-failed-unkeyed-writes.md)
@@ -651,6 +666,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
 - [Three effects of damaged rows that stayed open for a time (N154, N155)](bugs/storage/open-effects-of-lost-rows.md)
 - [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
+- [The prefault stalled the first checkouts after a start (U30)](bugs/storage/prefault-stalled-first-checkouts.md)
 - [A member can pull the snapshot of a given-up history (the rest of N119)](bugs/storage/pulled-snapshot-of-abandoned-disk.md)
 - [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
@@ -706,6 +722,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A heading of symbols matched any other](bugs/tools/import-symbol-heading.md)
 - [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md) (superseded)
 - [`init` overwrote tokens](bugs/tools/init-overwrote-tokens.md)
+- [The load of `bench` failed with 503 on a slow cluster (U59)](bugs/tools/load-outlasted-timeouts.md)
 - [The README's `bench` ran before `dev` listened](bugs/tools/readme-bench-before-dev-listened.md)
 - [The rolling restart continued after a failed start (N166, U40), and `status --wait` passed with a cut-off spare (N175)](bugs/tools/rolling-restart-passed-failed-start.md)
 - [`audit-merge` reported `stock_not_conserved` for a cluster that was not idle](bugs/tools/sharded-audit-blamed-stock-for-writes.md)
@@ -724,6 +741,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [Three alerts were silent during or after a resize (N164)](bugs/topology/alerts-ignored-resizes.md)
 - [Cursors were judged by a stale layout, or not by their history (N111, N122, N160)](bugs/topology/cursors-of-other-layouts.md)
+- [A cutover invalidates the cursors of whole-database lists (U56, open)](bugs/topology/cutover-invalidates-list-cursors.md)
 - [Restarts and `--can-stop` disagreed about who votes (N150, N153)](bugs/topology/definitions-of-voting.md)
 - [Five unmounted volumes formed a resize's new group again (N121)](bugs/topology/empty-disks-created-target.md)
 - [`finalize-upgrade` acted on old reports (U41)](bugs/topology/finalization-used-old-reports.md)
