@@ -227,8 +227,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
 - [Review of loosened and changed tests](experiments/testing/review-of-loosened-tests.md)
-- [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the fixes of the metadata group, resizes and gateways](experiments/testing/review-of-metadata-and-gateway-fixes.md)
+- [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
 - [Review of the fixes of salvage, the clients and import](experiments/testing/review-of-salvage-client-and-import-fixes.md)
