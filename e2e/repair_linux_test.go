@@ -93,28 +93,6 @@ func TestClusterRecoversFromPowerFailureBesideFullDisk(t *testing.T) {
 	c.checkHistory()
 }
 
-func TestClusterRecoversFromPowerFailureBesideUnsavedReplacement(t *testing.T) {
-	const name, replacedName = "order-5", "order-1"
-	c := startCheckedCluster(t, clustertest.Options{})
-	directory := c.GetDataDirectory(name)
-	c.RequireCommand("settings", "dead_node_timeout=1h")
-	c.RequireNoError(c.Kill(name))
-	c.requireCommitted(c.newProbeCheckouts())
-	c.mountSmallDisk(name, directory)
-	fillerPath := c.fillSmallDisk(directory)
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	replaceMachine(c, c.GetConfigDirectory(), replacedName).startNode()
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListOtherNodes(replacedName)...))
-	c.requireCommitted(c.newProbeCheckouts())
-	c.RequireNoError(os.Remove(fillerPath))
-	clustertest.WaitUntil(t, "the node has saved the replacement", func() error {
-		_, err := os.Stat(filepath.Join(directory, "generations"))
-		return err
-	})
-	c.RequireCommand("status", "--wait", "2m")
-	c.checkHistory()
-}
-
 func TestRebootWithThreeFullDisksWaitsForSpaceOnOne(t *testing.T) {
 	names := []string{"order-3", "order-4", "order-5"}
 	c := startCheckedCluster(t, clustertest.Options{})

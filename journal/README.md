@@ -578,7 +578,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A repeated term hid missing entries](bugs/recovery/repeated-term-before-its-id.md)
 - [N118, N162: two leaders of one term passed the log-matching check](bugs/recovery/repeated-term-first-entry.md)
 - [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
-- [After a replacement and a power failure, one full disk stopped its group](bugs/recovery/replacement-beside-full-disk.md)
+- [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
 - [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)
 - [A restart during a payment outage blocked unrelated reads](bugs/recovery/restart-forgot-unwitnessed-subjects.md)
 - [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md) (superseded)

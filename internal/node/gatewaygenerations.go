@@ -16,14 +16,19 @@ import (
 
 // openGatewayMarks adopts the generations that an earlier process could not save in the data directory.
 func (n *node) openGatewayMarks() (err error) {
-	var unsaved layout.Generations
+	var content []byte
 	if n.marks, err = n.openMarks(); err == nil {
-		unsaved, err = n.readUnsavedGenerations()
+		content, err = n.marks.ReadGenerations()
 	}
-	if err != nil {
+	unsaved, decodeError := decodeGenerations(content)
+	if err := errors.Join(err, decodeError); err != nil {
 		n.Logger.Warn("this gateway can keep replacements only in its data directory", "error", err)
 	}
-	return n.adoptUnsavedGenerations(unsaved)
+	if err := n.checkOwnGeneration(unsaved, "its run directory"); err != nil {
+		return err
+	}
+	n.generations = n.generations.Merge(unsaved)
+	return nil
 }
 
 func (n *node) loadGatewayGenerations() error {

@@ -25,7 +25,7 @@ func listGenerations(config *config.Config) layout.Generations {
 	return config.GetTopology().ListGenerations()
 }
 
-// mergeStoredGenerations raises n.generations to those in the locked data directory and beside the marks, and saves the result. After a corrupt
+// mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. After a corrupt
 // file it first revokes the high-water mark, because the verification of the disk restores the lost generations.
 func (n *node) mergeStoredGenerations() error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
@@ -39,11 +39,7 @@ func (n *node) mergeStoredGenerations() error {
 	if err := n.checkOwnGeneration(stored, path); err != nil {
 		return err
 	}
-	unsaved, unsavedError := n.readUnsavedGenerations()
-	if err := n.adoptUnsavedGenerations(unsaved); err != nil {
-		return err
-	}
-	if isCorrupt || unsavedError != nil {
+	if isCorrupt {
 		if err := n.marks.Revoke(); err != nil {
 			return err
 		}
@@ -101,9 +97,7 @@ func (n *node) saveGenerations(generations layout.Generations) error {
 	if n.self.Role == config.RoleGateway {
 		return n.saveGatewayGenerations(generations)
 	}
-	n.unsavedGenerations.mutex.Lock()
-	defer n.unsavedGenerations.mutex.Unlock()
-	return n.saveMemberGenerations(generations)
+	return n.writeGenerations(generations)
 }
 
 func (n *node) writeGenerations(generations layout.Generations) error {

@@ -65,8 +65,7 @@ type node struct {
 	utilization utilizationMeter
 	prefault    prefaultState
 	// generations holds the highest generation of each node that was known at the start.
-	generations        layout.Generations
-	unsavedGenerations unsavedGenerations
+	generations layout.Generations
 	// firstCreatableGroups has the values that saveFirstCreatableGroups has yet to store.
 	firstCreatableGroups chan layout.GroupID
 
@@ -144,7 +143,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(n.removeDeletedStores)
 	n.goroutines.Go(func() { n.saveFirstCreatableGroups(actorContext) })
-	n.goroutines.Go(func() { n.retryGenerations(actorContext) })
 	n.goroutines.Go(func() { n.measureStores(actorContext) })
 	n.goroutines.Go(func() { n.prefaultMemory(actorContext) })
 	n.goroutines.Go(func() { n.logProblems(actorContext) })

@@ -1,6 +1,6 @@
 package watermark
 
-// generationsName is the file of a node that cannot write its data directory.
+// generationsName is the file of a gateway that cannot write its data directory.
 const generationsName = "generations"
 
 // SaveGenerations keeps encoded until the next reboot. It must be at least as long as the stored one.
@@ -12,9 +12,4 @@ func (s *Store) SaveGenerations(encoded []byte) error {
 }
 
 // ReadGenerations returns the last argument of SaveGenerations, or nil.
-func (s *Store) ReadGenerations() ([]byte, error) {
-	if s == nil {
-		return nil, nil
-	}
-	return s.files.readFile(generationsName)
-}
+func (s *Store) ReadGenerations() ([]byte, error) { return s.files.readFile(generationsName) }

@@ -32,8 +32,7 @@ Each node has a table of the highest generation that it knows for every node. It
    so it covers open connections. Each frame has its origin's generation, so it covers an uninformed relay.
 2. The table follows each hello, and precedes the first write on each connection after a change. A relay adopts it before
    it forwards what follows. A stream has no frames, so any change fails it, and the snapshot is sent again.
-3. A node syncs the table to its data directory before it processes what follows. If it cannot, it closes the connection,
-   unless it is [a member that can keep the table beside its high-water mark](../../bugs/recovery/replacement-beside-full-disk.md).
+3. A node syncs the table to its data directory before it processes what follows. If it cannot, it closes the connection.
 
 A process that learns of its own replacement, from a rejection or a reload, saves that and exits with an error.
 
