@@ -235,6 +235,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
 - [Review of the speed-ups of storage and expiries](experiments/testing/review-of-storage-and-expiry-speedups.md)
 - [Review of the fixes of log release, lost rows and leaderless repairs](experiments/testing/review-of-storage-fixes.md)
+- [Review of the fixes of lost rows and snapshot transfers](experiments/testing/review-of-lost-row-fixes.md)
 - [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
