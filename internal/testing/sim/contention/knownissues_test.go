@@ -29,7 +29,7 @@ func TestEarlyTakeoverReservesRefusedPrepares(t *testing.T) {
 }
 
 func TestCheckoutsOfBusyCustomersGetOutcomes(t *testing.T) {
-	runBusyCustomers(t, 300, func(pendingCount int) {
+	runBusyCustomers(t, 600, func(pendingCount int) {
 		sim.RequireEqual("whether at most 5 writes have no outcome", pendingCount <= 5, true)
 	})
 }
