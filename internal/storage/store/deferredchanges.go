@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -25,6 +24,9 @@ const (
 	maxDeferredRowCount = 4096
 	maxDeferredSize     = 16 << 20
 )
+
+// maxUnfetchedRowCount reserves the rest of maxDeferredRowCount for rows that a follower has failed to fetch.
+const maxUnfetchedRowCount = maxDeferredRowCount * 3 / 4
 
 // deferredRow has one row's changes, the first of which is from the entry at firstIndex.
 type deferredRow struct {
@@ -47,8 +49,6 @@ type unsavedChanges struct {
 type unsavedRow struct {
 	deferredRow
 	lastIndex uint64
-	// fetchedAt is the time at which no peer had the row.
-	fetchedAt time.Time
 }
 
 func (u *unsavedChanges) listFiles() []*file {
@@ -66,7 +66,7 @@ func (t *tree) allowsSecondVersion() bool {
 	return gate != nil && gate.Allows(clusterversion.Second)
 }
 
-func (s *Store) canDeferChange(table state.Table, key []byte) bool {
+func (s *Store) canDeferChange(table state.Table, key []byte, maxRowCount int) bool {
 	if s.changeFuncs[table] == nil || s.getAppliedIndex.Load() == nil || !s.allowsSecondVersion() {
 		return false
 	}
@@ -77,7 +77,7 @@ func (s *Store) canDeferChange(table state.Table, key []byte) bool {
 			size += len(f.deferredRows[i].changes)
 		}
 	}
-	return size < maxDeferredSize && (rowCount < maxDeferredRowCount || s.unsaved.rows[string(key)] != nil)
+	return size < maxDeferredSize && (rowCount < maxRowCount || s.unsaved.rows[string(key)] != nil)
 }
 
 // DeferChange implements state.LaterRowStore.
@@ -89,7 +89,7 @@ func (s *Store) DeferChange(table state.Table, key, change []byte) {
 		if u.rows == nil {
 			u.table, u.rows = table, map[string]*unsavedRow{}
 		}
-		row = &unsavedRow{deferredRow: deferredRow{firstIndex: index}, fetchedAt: time.Now()}
+		row = &unsavedRow{deferredRow: deferredRow{firstIndex: index}}
 		u.rows[string(key)] = row
 		s.replaceUnsavedFile(&u.activeFile, s.newChangeFile(logSpan{}))
 	}

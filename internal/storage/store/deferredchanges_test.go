@@ -195,15 +195,15 @@ func TestRepairBeforeCheckpointDoesNotRevealRowWithoutItsChange(t *testing.T) {
 func TestChangeIsDeferredOnlyWithinLimitsAndFromSecondVersion(t *testing.T) {
 	r := newChangingReplica(t, state.Rows, 1)
 	r.restart(t, Options{VersionGate: new(clusterversion.Gate)}, func() {})
-	if r.canDeferChange(state.Rows, []byte("a")) {
+	if r.canDeferChange(state.Rows, []byte("a"), maxDeferredRowCount) {
 		t.Error("a change can be deferred at the initial cluster version")
 	}
 	r.restart(t, Options{}, func() {})
 	r.DeferChange(state.Rows, []byte("a"), make([]byte, maxDeferredSize/2))
 	r.appliedIndex.Add(1)
 	r.saveCheckpoint()
-	canDefer := r.canDeferChange(state.Rows, []byte("a"))
-	if r.DeferChange(state.Rows, []byte("a"), make([]byte, maxDeferredSize/2)); !canDefer || r.canDeferChange(state.Rows, []byte("a")) {
+	canDefer := r.canDeferChange(state.Rows, []byte("a"), maxDeferredRowCount)
+	if r.DeferChange(state.Rows, []byte("a"), make([]byte, maxDeferredSize/2)); !canDefer || r.canDeferChange(state.Rows, []byte("a"), maxDeferredRowCount) {
 		t.Error("expected room for a change below maxDeferredSize, and none at it")
 	}
 }

@@ -30,6 +30,8 @@ type RowSources func() (sources []RepairSource, commitIndex uint64)
 type laterRows struct {
 	indexes  map[string]uint64
 	maxIndex uint64
+	// failedAt is the time at which a fetch last ended in a deferred change.
+	failedAt time.Time
 }
 
 // SetRowSources enables GetRowOrLater, and must follow TrackEntries. Any goroutine may call it.
@@ -52,6 +54,7 @@ func (s *Store) IsLaterRow(key []byte) bool {
 
 // GetRowOrLater implements state.LaterRowStore.
 func (s *Store) GetRowOrLater(table state.Table, key []byte, hint *state.RowHint, isLeader bool) (value []byte, isFound, isLost bool) {
+	var waitDeadline time.Time
 	for {
 		if table == state.Rows {
 			value, isFound, isLost = s.TryGetRow(key, hint)
@@ -61,8 +64,9 @@ func (s *Store) GetRowOrLater(table state.Table, key []byte, hint *state.RowHint
 		if !isLost {
 			return value, isFound, false
 		}
-		canDefer, deferred := s.canDeferChange(table, key), s.unsaved.rows[string(key)]
-		if canDefer && (isLeader || deferred != nil && time.Since(deferred.fetchedAt) < laterRowRetryInterval) {
+		// A fetch opens a stream to each peer, and a replay can have thousands of lost rows, so one failure applies to all of them.
+		canDefer, now := s.canDeferChange(table, key, maxDeferredRowCount), time.Now()
+		if canDefer && (isLeader || now.Sub(s.laterRows.failedAt) < laterRowRetryInterval && s.canDeferChange(table, key, maxUnfetchedRowCount)) {
 			return nil, false, true
 		}
 		if !isLeader {
@@ -74,10 +78,11 @@ func (s *Store) GetRowOrLater(table state.Table, key []byte, hint *state.RowHint
 				return row.value, row.isFound, false
 			}
 			// While a peer can read the row, its leader accepts more changes, and deferred ones might never be repaired.
-			if canDefer && errors.Is(err, errNoPeerHasRow) {
-				if deferred != nil {
-					deferred.fetchedAt = time.Now()
-				}
+			// But a row with unsaved changes needs a peer's checkpoint after them, and every peer may be waiting inside an entry too.
+			waitDeadline = cmp.Or(waitDeadline, time.Now().Add(laterRowRetryInterval))
+			hasTimedOut := s.unsaved.rows[string(key)] != nil && !now.Before(waitDeadline)
+			if canDefer && (hasTimedOut || errors.Is(err, errNoPeerHasRow)) {
+				s.laterRows.failedAt = time.Now()
 				return nil, false, true
 			}
 		}
