@@ -231,6 +231,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
+- [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
 - [Review of the fixes of salvage, the clients and import](experiments/testing/review-of-salvage-client-and-import-fixes.md)
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
 - [Review of the speed-ups of storage and expiries](experiments/testing/review-of-storage-and-expiry-speedups.md)
