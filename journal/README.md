@@ -227,16 +227,16 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
 - [Review of loosened and changed tests](experiments/testing/review-of-loosened-tests.md)
+- [Review of the fixes of lost rows and snapshot transfers](experiments/testing/review-of-lost-row-fixes.md)
 - [Review of the fixes of the metadata group, resizes and gateways](experiments/testing/review-of-metadata-and-gateway-fixes.md)
+- [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
 - [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
-- [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
 - [Review of the fixes of salvage, the clients and import](experiments/testing/review-of-salvage-client-and-import-fixes.md)
 - [Review of the security and client fixes](experiments/testing/review-of-security-and-client-fixes.md)
 - [Review of the speed-ups of storage and expiries](experiments/testing/review-of-storage-and-expiry-speedups.md)
 - [Review of the fixes of log release, lost rows and leaderless repairs](experiments/testing/review-of-storage-fixes.md)
-- [Review of the fixes of lost rows and snapshot transfers](experiments/testing/review-of-lost-row-fixes.md)
 - [Review of the fixes of group time, abandoned requests and inventory queues](experiments/testing/review-of-time-fixes.md)
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
@@ -671,6 +671,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
 - [The prefault stalled the first checkouts after a start (U30)](bugs/storage/prefault-stalled-first-checkouts.md)
 - [A member can pull the snapshot of a given-up history (the rest of N119)](bugs/storage/pulled-snapshot-of-abandoned-disk.md)
+- [The replay of deferred changes deadlocked its group, or took minutes](bugs/storage/replay-of-deferred-changes-stopped-group.md)
 - [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
 - [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
 - [A pull from a slow member kept the leader's snapshots out](bugs/storage/slow-pull-excluded-leader-snapshot.md)
