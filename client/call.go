@@ -35,8 +35,8 @@ type request struct {
 	isBulk bool
 	// wait is how long the server may hold the request, which extends its timeouts.
 	wait time.Duration
-	// onSilence, unless it is nil, is called while a PATCH stays at a silent node. It must not block.
-	onSilence func(*node)
+	// startHedge, unless it is nil, is called while a PATCH stays at a silent node or a former leader. It must not block.
+	startHedge func(n *node, isSilent bool)
 }
 
 // call is a request with its attempts. Every request of the API, single or in a batch, goes through one loop:
@@ -54,7 +54,7 @@ type call struct {
 	isExplicitBatch bool
 	// contextDone is the Done channel of a batch item's context. It is nil if that cannot end.
 	contextDone <-chan struct{}
-	onSilence   func(*node)
+	startHedge  func(n *node, isSilent bool)
 
 	// deadline is the end of Config.RetryTimeout.
 	deadline     time.Duration
@@ -76,7 +76,7 @@ type call struct {
 // initialize prepares a new or finished call.
 func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	*c = call{
-		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk, onSilence: r.onSilence,
+		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk, startHedge: r.startHedge,
 		deadline: httpclient.Now() + client.config.RetryTimeout + r.wait, wait: r.wait, lastBody: c.lastBody[:0],
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
@@ -86,20 +86,26 @@ func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	}
 }
 
+// getAttemptTimeout precedes the attempt at target, so c.node is that of the previous one.
+func (c *call) getAttemptTimeout(target *node) time.Duration {
+	shift := min(c.attemptCount/4, 3)
+	switch {
+	case c.isExplicitBatch:
+		shift = min(c.attemptCount, 5) // HTTP/1.1 shows no progress.
+	case target == c.node && c.exchange.Method == http.MethodGet && errors.Is(c.lastErr, httpclient.ErrTimeout):
+		// A write's retry joins its transaction, but a read's starts again, and would time out again. More would delay a failover.
+		shift = max(shift, 1)
+	}
+	return c.client.config.AttemptTimeout << shift
+}
+
 func (c *call) startAttempt(target *node) {
 	if err := c.checkCancellation(); err != nil {
 		c.fail(err)
 		return
 	}
+	c.exchange.Timeout = c.getAttemptTimeout(target)
 	c.node, c.wasLeader = target, target == c.group.leader.Load()
-	c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount/4, 3)
-	if c.isExplicitBatch {
-		c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount, 5) // HTTP/1.1 shows no progress.
-	}
-	if c.exchange.Method == http.MethodGet && errors.Is(c.lastErr, httpclient.ErrTimeout) {
-		// A write's retry joins its transaction, but a read's starts again, and would time out again.
-		c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount, 3)
-	}
 	// A shopper's checkout keeps its timeout while it can move to another node.
 	c.exchange.IsTransfer = c.isBulk || c.isExplicitBatch || c.isBatchItem && c.attemptCount >= maxFailoverCount
 	c.exchange.Cluster, c.exchange.Affinity = c.group.clusterHeader, c.group.affinity
@@ -138,9 +144,9 @@ func (c *call) HandleStall(isSilent bool) error {
 		return nil
 	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
 		return nil
-	case !isDeposed && c.exchange.Method == http.MethodPatch:
-		if isSilent && c.onSilence != nil {
-			c.onSilence(c.node)
+	case c.exchange.Method == http.MethodPatch && (!isDeposed || c.startHedge != nil):
+		if (isSilent || isDeposed) && c.startHedge != nil { // A leader that has handed over forwards the patch.
+			c.startHedge(c.node, isSilent)
 		}
 		return nil // Only this attempt's response can tell whether it applied: a second one may get 412 either way.
 	case isSilent:

@@ -43,7 +43,8 @@ type Config struct {
 	// TLS verifies https endpoints; nil uses the system's roots.
 	TLS *tls.Config
 	// AttemptTimeout limits one attempt of a checkout, another keyed write or a point read. Default 500 ms.
-	// It doubles after every fourth attempt, or each timeout of a read, up to 8 times its value, so that a slow link still makes progress.
+	// It doubles after every fourth attempt, up to 8 times its value, so that a slow link still makes progress.
+	// A read that has timed out at a node gets at least twice its value there.
 	AttemptTimeout time.Duration
 	// BulkAttemptTimeout limits one attempt of a list page, a bulk creation or PatchSKU. Default 10 s.
 	BulkAttemptTimeout time.Duration

@@ -67,7 +67,7 @@ func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SK
 	return c.fetchWithHedge(ctx, r)
 }
 
-// fetchWithHedge sends a second copy of a patch to another node once the first one's is silent. At most one copy applies,
+// fetchWithHedge sends a second copy of a patch to another node once the first one's is silent or deposed. At most one copy applies,
 // so a success is final. The other copy can cause a 412, which therefore counts only if both get it.
 // Reading the SKU cannot tell whose patch set its values.
 func (c *Client) fetchWithHedge(ctx context.Context, r *request) (*SKU, error) {
@@ -77,13 +77,17 @@ func (c *Client) fetchWithHedge(ctx context.Context, r *request) (*SKU, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// silentNodes has nil for a node that still answers.
 	results, silentNodes := make(chan result, 2), make(chan *node, 1)
 	send := func(r *request) {
 		sku, err := fetch[SKU](ctx, c, r)
 		results <- result{sku, err}
 	}
 	first := *r
-	first.onSilence = func(n *node) {
+	first.startHedge = func(n *node, isSilent bool) {
+		if !isSilent {
+			n = nil
+		}
 		select {
 		case silentNodes <- n:
 		default:
@@ -94,7 +98,9 @@ func (c *Client) fetchWithHedge(ctx context.Context, r *request) (*SKU, error) {
 	for pendingCount, hedgeTrigger := 1, silentNodes; pendingCount > 0; {
 		select {
 		case n := <-hedgeTrigger:
-			n.recordFailure(0, errSilent)
+			if n != nil {
+				n.recordFailure(0, errSilent)
+			}
 			pendingCount, hedgeTrigger = pendingCount+1, nil
 			go send(r)
 		case finished := <-results:

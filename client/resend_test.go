@@ -56,3 +56,26 @@ func TestPatchLeavesStalledNodeOnlyIfItIsDeposed(t *testing.T) {
 		}
 	}
 }
+
+// A leader that has handed over forwards the patch, so only its response tells whether that has applied.
+func TestPatchKeepsResponseOfFormerLeader(t *testing.T) {
+	former, successor, hedgeCount := new(node), new(node), 0
+	var c call
+	c.initialize(t.Context(), &Client{config: Config{RetryTimeout: time.Hour}}, &request{isBulk: true, startHedge: func(*node, bool) { hedgeCount++ }})
+	c.exchange.Method, c.exchange.StartedAt, c.node, c.wasLeader = http.MethodPatch, httpclient.Now()-time.Second, former, true
+	c.group.leader.Store(successor)
+	if err := c.HandleStall(false); err != nil || hedgeCount != 1 {
+		t.Errorf("HandleStall returned %v after %d hedges, expected the attempt to continue beside one", err, hedgeCount)
+	}
+}
+
+func TestReadTimeoutGrowsOnlyOnceAndAtSameNode(t *testing.T) {
+	previous := new(node)
+	for target, expected := range map[*node]time.Duration{previous: 2 * time.Second, new(node): time.Second} {
+		c := call{client: &Client{config: Config{AttemptTimeout: time.Second}}, node: previous, attemptCount: 3, lastErr: httpclient.ErrTimeout}
+		c.exchange.Method = http.MethodGet
+		if actual := c.getAttemptTimeout(target); actual != expected {
+			t.Errorf("the timeout is %v, expected %v", actual, expected)
+		}
+	}
+}

@@ -5,7 +5,8 @@
 **Cause.** Only reads of popular SKUs failed. They wait for the row's reservations, and took 600 ms against the Go client's 500 ms. A checkout's retry joins its transaction, but a read's starts again.
 The timeout doubled only after the fourth attempt, so each read needed five, and their wait for the retry budget grew beyond the run's 4 s.
 
-**Fix.** A read's timeout doubles after each attempt that times out, as the TypeScript client's does.
+**Fix.** A read that has timed out gets twice the timeout at the same node. The table is of the first version, which doubled after every attempt, at any node.
+An independent tester (a model) showed that it delayed failovers: an unrouted read waited 3.6 s for a paused zone, against 1.0 to 2.2 s with 67b5aa4f (`reads_wait_behind_balancer.py`).
 
 | 12,000 checkouts/s for 20 s, one run each | Unanswered reads, of 24,000 | Their p99 | Retries |
 |---|--:|--:|--:|
@@ -14,6 +15,6 @@ The timeout doubled only after the fourth attempt, so each read needed five, and
 
 **Wrong guess:** that the leader's window or the gateway's limit held them back. Nothing was shed.
 
-**Cost.** Behind a proxy that keeps selecting a dead node, a read's third attempt starts after 1.5 s instead of 1 s. Such a read still wastes its first attempt unless `AttemptTimeout` is raised.
+**Cost.** Behind a proxy that keeps selecting a dead node, a read's third attempt starts after 1.5 s instead of 1 s. An unrouted read over slow links still needs five attempts. Any such read wastes its first attempt unless `AttemptTimeout` is raised.
 
-**Test.** `TestReadTimeoutDoublesAfterEachTimeout`.
+**Tests.** `TestReadTimeoutDoublesAfterEachTimeout`, `TestReadTimeoutGrowsOnlyOnceAndAtSameNode`.
