@@ -12,8 +12,8 @@ import (
 // MaxHandoverDelay bounds that wait. A leader starts no such write for this long after a TransferPending.
 const MaxHandoverDelay = 200 * time.Millisecond
 
-// MaxDrainDelay replaces that bound while a draining leader has such writes. They can need the witness of other groups,
-// which change their leaders first when a whole zone stops. The leader serves all other requests meanwhile.
+// MaxDrainDelay replaces that bound while a leader has such writes. They can need the witness of other groups,
+// which change their leaders first when a whole zone stops or returns. The leader serves all other requests meanwhile.
 const MaxDrainDelay = 2 * time.Second
 
 // TransferPending is the event that a leader is about to transfer its group.
@@ -46,10 +46,10 @@ func (g *raftGroup) prepareTransfer() (isPrepared bool) {
 	t := &g.transfer
 	isImpaired := !g.host.isDraining && g.getCondition(g.self) >= liveness.Degraded
 	mayWrite, maxDelay := g.replica.HasUnkeyedWrites(), MaxHandoverDelay
+	if mayWrite {
+		maxDelay = MaxDrainDelay
+	}
 	if g.host.isDraining { // A leader that moves for its load would wait behind its replica's queue, which grows meanwhile.
-		if mayWrite {
-			maxDelay = MaxDrainDelay
-		}
 		mayWrite = int64(g.host.tickCount) >= g.replica.preparedUntilTick.Load()
 	}
 	if mayWrite && !isImpaired && t.handoverTicks < int(maxDelay/TickInterval) {

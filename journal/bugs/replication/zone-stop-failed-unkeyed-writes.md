@@ -41,3 +41,8 @@ Each such write renewed that subscription. It passed the test above, and the nex
   `TestExpiriesOverVerySlowLinksLeaveNoHoldWithoutOutcome` and `TestExpiriesOfBundlesStarveDeclinesAsExpected` pass 12 seeds without it, and were not examined.
 
 A `Ping` cannot replace the query, since only order groups answer it.
+
+## The transfer back
+
+A third tester (a model) found that the longer wait covered only half of a rolling restart. The transfer back to the restarted node still waited 200 ms, and failed 18 to 23 patches in three restarts with 30 ms between zones.
+Every transfer of a leader that is not impaired now waits up to 2 s while it has such writes (`TestReturnOfLeadershipWaitsForWitnessOfCreation`).

@@ -145,3 +145,24 @@ func TestPlannedStopWaitsForWitnessOfCreation(t *testing.T) {
 		s.AwaitNewLeader(sim.InventoryGroup, leader)
 	})
 }
+
+func TestReturnOfLeadershipWaitsForWitnessOfCreation(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		preferred := s.GetLeader(sim.InventoryGroup)
+		preferred.StopProcess(false)
+		s.AwaitNewLeader(sim.InventoryGroup, preferred)
+		successor := s.GetLeader(sim.InventoryGroup)
+		preferred.StartProcess()
+		for i := 0; successor.GetStatus(sim.InventoryGroup).State == "leader"; i++ {
+			sim.RequireEqual("whether the leadership has moved within 100 creations", i < 100, true)
+			s.HoldMessages(func(m message.Message) bool {
+				return m.To.Port == message.GetGroupPort(sim.PaymentGroup) && m.From.Port == message.GetGroupPort(sim.OrderGroup)
+			})
+			getResponse := s.SubmitAt(s.Client, sim.InventoryGroup, schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{{Name: fmt.Append(nil, "new-", i)}}})
+			s.RunFor(4 * replication.MaxHandoverDelay)
+			s.ReleaseMessages()
+			sim.RequireEqual("the code", getResponse().Code, schema.OK)
+		}
+	})
+}
