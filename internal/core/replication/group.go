@@ -80,6 +80,8 @@ type peer struct {
 	// canProbe allows one append without entries; see queueAppend.
 	canProbe          bool
 	isSendingSnapshot bool
+	// snapshotTerm is the term in which this replica started the current transfer as a leader, or 0.
+	snapshotTerm      uint64
 	snapshotRetryTick int
 	// appendTick and acknowledgedTick are when entries were last sent and acknowledged.
 	appendTick, acknowledgedTick int
@@ -321,6 +323,7 @@ func (g *raftGroup) tick() {
 	g.tickCatchUp()
 	g.tickApplyProgress()
 	g.tickLogPin()
+	g.tickSnapshots()
 	if g.node != nil {
 		g.tickElection()
 		g.truncateLog()

@@ -70,14 +70,25 @@ func (g *raftGroup) startSnapshot(member int, term uint64) {
 	case g.host.tickCount < p.snapshotRetryTick:
 		g.node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure)
 	default:
-		p.isSendingSnapshot = true
+		p.isSendingSnapshot, p.snapshotTerm = true, term
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{g.ID, g.Members[member], term})
+	}
+}
+
+// tickSnapshots keeps the receivers of a deposed leader's snapshots informed of its committed point, which AttributeToLeader
+// needs. Followers exchange no other messages.
+func (g *raftGroup) tickSnapshots() {
+	for member := range g.peers {
+		if term := g.peers[member].snapshotTerm; term != 0 && g.getCommittedPoint().Term > term {
+			g.sendNotice(member)
+		}
 	}
 }
 
 func (g *raftGroup) finishSnapshot(event SnapshotSent) {
 	member := g.FindMember(event.To)
 	g.peers[member].isSendingSnapshot, g.peers[member].snapshotRetryTick = false, g.host.tickCount+snapshotRetryTicks
+	g.peers[member].snapshotTerm = 0
 	if g.node == nil {
 		return
 	}

@@ -141,6 +141,38 @@ func TestSnapshotOfDeposedLeaderCountsForLeaderThatItFollows(t *testing.T) {
 	}
 }
 
+func TestDeposedLeaderReportsCommitToReceiverOfItsSnapshot(t *testing.T) {
+	const senderMember, leaderMember, oldTerm, term = 1, 2, 2, 3
+	entries := appendLeadership(commonEntries, term, 2, 1)
+	receiver, sender := startAppliedMember(t, 0, commonEntries), startAppliedMember(t, senderMember, entries)
+	sender.startSnapshot(0, oldTerm)
+	receiver.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(getRaftID(leaderMember)), To: new(getRaftID(0)), Term: new(uint64(term))})
+	receiver.peers[leaderMember].disk.committed = sender.getCommittedPoint()
+	countReports := func() (count int) {
+		sender.sent = nil
+		sender.runTicks(1)
+		for _, m := range sender.sent {
+			if messageType, _ := m.Open(); messageType == message.RecoveryReport {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countReports(); count != 1 {
+		t.Errorf("the sender sent %d reports in a tick, expected 1", count)
+	}
+	sender.deliverMessages(receiver)
+	receiver.runTicks(1)
+	expected := SnapshotReceived{From: leaderMember, LeaderTerm: term}
+	if actual := receiver.replica.AttributeToLeader(SnapshotReceived{From: senderMember, LeaderTerm: oldTerm}); actual != expected {
+		t.Errorf("the event is %+v, expected %+v", actual, expected)
+	}
+	sender.finishSnapshot(SnapshotSent{SendSnapshot: SendSnapshot{To: 0}, IsDelivered: true})
+	if count := countReports(); count != 0 {
+		t.Errorf("the sender sent %d reports after the transfer, expected none", count)
+	}
+}
+
 func TestCheckpointOfOldDisksLeavesCommittedLogUnchanged(t *testing.T) {
 	for name, baseIndex := range map[string]uint64{"attached": 0, "detached": 2} {
 		stored := newStoredLog(latestEntries, baseIndex, 8)
