@@ -230,6 +230,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of lost rows and snapshot transfers](experiments/testing/review-of-lost-row-fixes.md)
 - [Review of the fixes of the metadata group, resizes and gateways](experiments/testing/review-of-metadata-and-gateway-fixes.md)
 - [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
+- [Review of the fixes of patches, handovers and probes](experiments/testing/review-of-patch-and-handover-fixes.md)
 - [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
