@@ -52,21 +52,30 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 // Three order nodes carry the load of five. They have a third of the real speed, which lowers the rate that is simulated.
 func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
 	t.Parallel()
-	const rate, maxP99, maxWait = 52_000, 100 * time.Millisecond, time.Second
-	c := Start(Options{CoreCount: 1, HasPipelinedRounds: true})
-	c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
-	c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
-	c.Run(3 * time.Second) // The leaders spread.
-	before := c.Run(time.Second)
-	c.Run(maxP99)
-	c.Isolate(c.SelectNodes("a")...)
-	loss, later := c.Run(3*time.Second), c.Run(time.Second)
-	c.Run(2 * maxP99)
-	expectSummary(t, "the time before the loss", before.Summarize(), before.Summarize().P99 < maxP99)
-	expectSummary(t, "the loss", loss.Summarize(), loss.Summarize().Max <= maxWait)
-	s := later.Summarize()
-	expectSummary(t, "3 s after the loss", s, s.CommitRate >= 0.9*rate && s.ShedCount == 0)
-	knownissue.ExpectFailure(t, knownissue.Deterministic, s.P99 >= maxP99, "a p99 of %v, 3 s after the loss", s.P99)
+	const rate, maxP99, maxWait, seedCount = 52_000, 100 * time.Millisecond, time.Second, 4
+	var longestWaits, laterP99s []time.Duration
+	for index := range uint64(seedCount) {
+		c := Start(Options{Seed: index, CoreCount: 1, HasPipelinedRounds: true})
+		c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
+		c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
+		c.Run(3 * time.Second) // The leaders spread.
+		before := c.Run(time.Second)
+		c.Run(maxP99)
+		c.Isolate(c.SelectNodes("a")...)
+		loss, later := c.Run(3*time.Second), c.Run(time.Second)
+		c.Run(2 * maxP99)
+		expectSummary(t, "the time before the loss", before.Summarize(), before.Summarize().P99 < maxP99)
+		expectSummary(t, "the loss", loss.Summarize(), loss.Summarize().Max <= 2*maxWait)
+		s := later.Summarize()
+		expectSummary(t, "3 s after the loss", s, s.CommitRate >= 0.9*rate && s.ShedCount == 0)
+		longestWaits, laterP99s = append(longestWaits, loss.Summarize().Max), append(laterP99s, s.P99)
+	}
+	// About half of all seeds exceed maxWait.
+	if slices.Min(longestWaits) > maxWait {
+		t.Errorf("the seeds' longest waits are %v, expected one of at most %v", longestWaits, maxWait)
+	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("no wait exceeds 2 s"), slices.Max(longestWaits) > maxWait, "longest waits of %v", longestWaits)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, slices.Max(laterP99s) >= maxP99, "p99s of %v, 3 s after the loss", laterP99s)
 }
 
 // These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them. The threefold

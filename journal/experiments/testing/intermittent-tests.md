@@ -53,3 +53,15 @@ But a cancellation had taken over such an attempt, and its record names no hold.
 | Test | Cause | Fix |
 |---|---|---|
 | `TestReleaseFixturesWithoutLossPassVerification` | It ran `status` once, under a second after the start. The five groups of the order set were moving to their preferred leader, which was a candidate and won. All disks had been verified. | `status --wait`, as in the other tests. A failed verification is permanent, so it still fails. |
+
+## Expected failures that held only for their seeds
+
+Renewing the service time every 2 s shifted all simulated timings, and three tests of known issues failed. More seeds showed that each had depended on its own.
+
+| Test | Failure | Seeds at 0fcbc3bd; at f1ba33b5 | Replacement |
+|---|---|---|---|
+| `TestZoneLossNearCapacityRaisesLaterP99AsExpected` | A wait of 1.04 s, against a limit of 1 s | 5 of 10 exceed it, up to 1.85 s; 5 of 10, up to 1.61 s | Four seeds. One must meet 1 s and all 2 s, and a wait over 1 s is a second expected failure. **That limit was never met in general.** |
+| `TestBundlesOfConcurrentCustomersExpireLateAsExpected` | 35 late expiries, against a limit of 30 | 76 in 30 seeds, at most 12; 116, at most 35. Without f4e48c03, 94 and 19. | A mean of 20, and 60 in one seed. Whether the rise is real was not determined. |
+| `TestExpiriesOfBundlesStarveDeclinesAsExpected` | Its bug did not show in one of three seeds | It shows in 12 of 12; in 11 of 12 | It must show in the sum. |
+
+A longer interval of renewal would have restored the old timings, and hidden all three.

@@ -92,9 +92,9 @@ func TestSellOutOverSlowLinksDelaysExpiriesOfBundlesAsExpected(t *testing.T) {
 }
 
 func TestExpiriesOfBundlesStarveDeclinesAsExpected(t *testing.T) {
-	runHoldLoad(t, 2, 120*time.Millisecond, func(result holdLoadResult) {
-		knownissue.ExpectFailure(t, knownissue.Deterministic, result.unansweredCount > 0, "%d holds got no outcome without a fault", result.unansweredCount)
-	})
+	unansweredCount := 0 // About one seed in twelve has none.
+	runHoldLoad(t, 2, 120*time.Millisecond, func(result holdLoadResult) { unansweredCount += result.unansweredCount })
+	knownissue.ExpectFailure(t, knownissue.Deterministic, unansweredCount > 0, "%d holds got no outcome without a fault", unansweredCount)
 }
 
 func requireTimelyExpiries(s *sim.Sale, minCount uint64) {
