@@ -101,6 +101,10 @@ func (w *worker) runDelayedWrites(now time.Time) (pollAt time.Time) {
 		case probe == protocol.ProbeFinished:
 			e := w.exchange.bindRequest(d.pendingRequest)
 			e.content, e.connection.livenessCheckedAt = e.body, d.probedAt
+			// The answer may have waited in the socket too, ahead of a close or a reset.
+			if c := e.connection; !c.mayHideClose.Load() && rawsocket.CountUnreadBytes(c.conn.GetDescriptor()) > 0 {
+				c.mayHideClose.Store(true)
+			}
 			e.Timeout -= max(now.Sub(d.getTimeoutStart()), 0)
 			w.admitRequest(e)
 		case probe == protocol.ProbeAwaitsDelivery:

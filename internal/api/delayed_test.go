@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 // sendDuringPause returns once the Loops have had time to read the input.
@@ -125,6 +127,39 @@ func TestProbeTimesOutOnlyAfterUploadsAheadOfItsAnswer(t *testing.T) {
 			f.requireNoSubmission()
 		})
 	}
+}
+
+// The answer can have waited in the socket, ahead of a close or a reset that is still unread.
+func TestWriteThatStartsAheadOfUnreadInputIsProbedAgainForDecline(t *testing.T) {
+	f := newDivertedFixture(t)
+	conn := f.dial()
+	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	var framer *http2.Framer
+	f.sendDuringPause(func() { framer = f.sendHTTP2Requests(conn, checkoutTarget, testCart, 1) })
+	probe := readPing(t, framer).Data
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { w.delayedWritesDueAt = time.Now().Add(time.Hour) })
+	}
+	requireNoError(t, errors.Join(framer.WritePing(true, probe), framer.WritePing(false, [8]byte{})))
+	readPing(t, framer) // The server has read the answer.
+	mayHideClose := false
+	for _, w := range f.server.workers {
+		w.loop.Call(func() {
+			if w.delayedWritesDueAt = (time.Time{}); len(w.delayedWrites) == 0 || framer.WritePing(false, [8]byte{}) != nil {
+				return
+			}
+			d := &w.delayedWrites[0]
+			c := d.connection
+			for rawsocket.CountUnreadBytes(c.conn.GetDescriptor()) == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			d.probedAt = time.Now()
+			w.runDelayedWrites(d.probedAt)
+			mayHideClose = c.mayHideClose.Load()
+		})
+	}
+	expectEqual(t, "whether a decline needs another probe", true, mayHideClose)
+	f.finishSubmission(f.takeSubmission())
 }
 
 // A slow link would delay the answer to a PING by all the uploads behind this one.
