@@ -280,6 +280,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A patch that stalled in its second read overwrote a later one](bugs/api/patch-stalled-in-second-read.md) (superseded)
 - [`PatchSKU` could not stop a sale while an order group was down](bugs/api/patch-waited-for-failed-group.md)
 - [Plain connections outlived a reload that enabled TLS](bugs/api/plain-connections-after-tls.md)
+- [A decline was stored for a client whose close was already in the socket](bugs/api/probe-answer-outlived-client.md)
 - [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
 - [Through HAProxy, the p99 can stay near 175 ms after a stall (open)](bugs/api/proxy-abandons-slow-handshakes.md)
 - [HAProxy discarded a batch's partial answer](bugs/api/proxy-discarded-partial-batches.md)

@@ -49,3 +49,9 @@ The median of a 429 still often misses 50 ms. Once the gateway limits the batche
 `perf` showed the same shares for 4b6847b0 and 0fcbc3bd. Five switches within 120 overloads of 6 s, four clusters at a time, gave no effect on the commits beyond two standard errors.
 
 **Cost.** A busy node that shares its machine reads `/proc/stat` up to 20 times per second. On contended cores, a hop has the release's latency again. A cold HTTP/1.1 client's batches wait for their connections. No format changes.
+
+## On a quiet machine
+
+Three alternating runs of the whole scenario, with at most 0.2% steal time: 9f655c9c committed 39,100, 50,700 and 52,400/s, and 67b5aa4f 43,900, 55,600 and 60,200/s. That is 9 to 13% less in each pair, where it had been about a quarter. The rest is unexplained.
+
+The sale at 85,000/s with a core per node lost nothing by the fixes since 0fcbc3bd. Its longest waits were 4,162, 910 and 924 ms, against 8,429, 2,847 and 1,051 ms. Its worst later p99s were 1,278, 223 and 219 ms, against 4,850, 877 and 479 ms.
