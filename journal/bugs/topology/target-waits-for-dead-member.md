@@ -26,3 +26,6 @@ The driver was the first candidate, but the target of a later step has none yet,
 **Tests.** `TestTargetStartsWithoutMemberThatDiedBeforeItsFirstElection`, `TestResizeUsesPermitsOnlyAfterUpgrade`, and `TestRandomFaultsWithResizesAfterUpgrade`. The random resizes had run only in cluster version 1.
 
 **Cost.** Two message types, one action and a list in the source's checkpoint, all from cluster version 2 on. The first election needs a leader of the source, and the first page comes one resend of 120 ms later.
+
+**A new limit,** found by an independent tester (a model; `absent_founder_cannot_vote.py`). The member that was down has no trace of the group, like an erased disk, so it cannot complete a quorum before it has caught up.
+That needs two further failures, where the former wait needed one, so the fix stays. No remedy was tried (`TestMemberThatMissedFirstElectionCannotVoteAsExpected`).

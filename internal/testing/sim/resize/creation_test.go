@@ -61,6 +61,38 @@ func TestTargetWaitsForTwoMembersThatDiedBeforeItsFirstElectionAsExpected(t *tes
 	})
 }
 
+// Its disk has no trace of the group, as an erased one would not. The control's member has the group.
+func TestMemberThatMissedFirstElectionCannotVoteAsExpected(t *testing.T) {
+	for _, hasMissedElection := range []bool{false, true} {
+		sim.RunResizeScript(t, func(s *sim.Scenario) {
+			s.FinalizeUpgrade()
+			target := s.StartMove(sim.PaymentGroup)
+			members := s.ListMembers(target)
+			if hasMissedElection {
+				stopMembers(s, target, 1)
+			}
+			s.RunUntil("the cutover", func() bool { return !s.IsResizing() })
+			s.RunFor(3 * time.Second)
+			if !hasMissedElection {
+				members[0].StopProcess(false)
+			}
+			members[1].StopProcess(false)
+			members[2].StopProcess(false)
+			members[0].StartProcess()
+			s.RunFor(5 * time.Second)
+			checkout := s.Send(s.NewCheckout("cart", 1))
+			s.RunFor(4 * time.Second)
+			if hasMissedElection {
+				knownissue.ExpectFailure(t, knownissue.Deterministic, checkout.Answer == nil, "three running members of the new group serve no checkout")
+			} else {
+				sim.RequireEqual("whether the control has an answer", checkout.Answer != nil, true)
+			}
+			s.FinishResize()
+			s.ExecuteCheckouts("after", 1)
+		})
+	}
+}
+
 // The previous release could not apply the source's command.
 func TestResizeUsesPermitsOnlyAfterUpgrade(t *testing.T) {
 	const startTargetAction = 6

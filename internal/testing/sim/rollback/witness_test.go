@@ -224,7 +224,7 @@ func TestListOfHoldsWaitsOnlyForUnwitnessedWritesOfHolds(t *testing.T) {
 	}
 }
 
-// A checkpoint has the index of the last unwitnessed write, but no subjects.
+// A checkpoint must keep the subjects of the unwitnessed writes, or all earlier ones would count as such.
 func TestRestartAfterUnwitnessedCancellationBlocksEarlierHold(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		hold := s.AwaitHold(s.NewHold("hold", 1, 600))
