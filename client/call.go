@@ -144,7 +144,7 @@ func (c *call) HandleStall(isSilent bool) error {
 		return nil
 	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
 		return nil
-	case c.exchange.Method == http.MethodPatch && (!isDeposed || c.startHedge != nil):
+	case c.exchange.Method == http.MethodPatch && (!isDeposed || !isSilent && c.startHedge != nil):
 		if (isSilent || isDeposed) && c.startHedge != nil { // A leader that has handed over forwards the patch.
 			c.startHedge(c.node, isSilent)
 		}

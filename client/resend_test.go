@@ -67,6 +67,9 @@ func TestPatchKeepsResponseOfFormerLeader(t *testing.T) {
 	if err := c.HandleStall(false); err != nil || hedgeCount != 1 {
 		t.Errorf("HandleStall returned %v after %d hedges, expected the attempt to continue beside one", err, hedgeCount)
 	}
+	if err := c.HandleStall(true); err == nil {
+		t.Error("the attempt continues at a former leader that is silent")
+	}
 }
 
 func TestReadTimeoutGrowsOnlyOnceAndAtSameNode(t *testing.T) {
