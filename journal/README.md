@@ -223,6 +223,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
+- [Review of the follow-up fixes](experiments/testing/review-of-follow-up-fixes.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
 - [Review of the speed-ups of the loop, the gateway and the Go client](experiments/testing/review-of-loop-and-client-speedups.md)
