@@ -71,8 +71,8 @@ func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
 		longestWaits, laterP99s = append(longestWaits, loss.Summarize().Max), append(laterP99s, s.P99)
 	}
 	// About half of all seeds exceed maxWait.
-	if slices.Min(longestWaits) > maxWait {
-		t.Errorf("the seeds' longest waits are %v, expected one of at most %v", longestWaits, maxWait)
+	if slices.Sort(longestWaits); longestWaits[seedCount/2-1] > maxWait {
+		t.Errorf("the seeds' longest waits are %v, expected half of them to be at most %v", longestWaits, maxWait)
 	}
 	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("no wait exceeds 2 s"), slices.Max(longestWaits) > maxWait, "longest waits of %v", longestWaits)
 	knownissue.ExpectFailure(t, knownissue.Deterministic, slices.Max(laterP99s) >= maxP99, "p99s of %v, 3 s after the loss", laterP99s)
