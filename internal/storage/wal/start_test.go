@@ -19,8 +19,7 @@ type testMachine struct {
 }
 
 func newTestMachine(t *testing.T) *testMachine {
-	t.Cleanup(watermark.RemoveObsoleteStores)
-	// RemoveObsoleteStores keeps the marks of a run directory in any other file system.
+	// The test removes its own marks, because RemoveObsoleteStores would visit those of all nodes on the machine.
 	parent, err := os.MkdirTemp("/dev/shm", "checkoutdb-test-")
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, os.RemoveAll(parent)) })

@@ -43,6 +43,7 @@ term of the election. In 2,000 simulated starts with a stalled first leader, no 
 | Test | Cause | Fix |
 |---|---|---|
 | `TestFilesBeyondDescriptorLimitStayReadable` | It counted descriptors once its reads had ended, but they had started a background read-ahead, which opens the file itself. The limit is for descriptors between reads. It failed 3 of 180 runs, and a run of CI. | It waits until the count is within the limit, since cached descriptors never close by themselves. 600 runs passed, and a cache with one descriptor too many fails. Waiting for the store's tasks hung, because verification never ends. |
+| `TestEverySequenceOfStartsInOneBoot` | It did not fail, but took 9 minutes beside the marks of 4,000 killed test nodes, which each first start visits. `go test` then spent over 7 more on hashing 2 GB of opened paths for its cache. | CI runs without that cache, and the test no longer adds a visit of its own. |
 | `TestSalvageOfDisksCopiedUnderLoad` | The workload replaces its accounts after 300 writes. On a slow machine that fell after the copy, so no source had their initial balances, which `salvage` documents as lost. | The workload keeps its rows from before the copy on. The assertions are unchanged. |
 
 One of 3,000 new simulator seeds (710433, at a193b9c8) reported `decreasing time`. The checker was wrong. A checkout never precedes its hold, so it can have a timestamp from before the clocks were set back, and the checker allowed that.
