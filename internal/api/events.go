@@ -142,7 +142,9 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 		queue[i] = (w.cursor.GroupIndex + i) % len(segments)
 	}
 	failure, hasAdvanced := schema.OK, false
-	for len(queue) > 0 && !w.isFull() {
+	isFailing := func() bool { return w.itemCount == 0 && failure != schema.OK && (len(queue) == 0 || !hasAdvanced) }
+	// A page that would fail reads on past its deadline, or a failed group would hide those beyond the first fan-out.
+	for len(queue) > 0 && (!w.isFull() || isFailing()) {
 		fanOut := min(len(queue), maxEventFanOut)
 		w.resetCalls()
 		for _, index := range queue[:fanOut] {
@@ -182,7 +184,7 @@ func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
 	}
 	// An unavailable group does not hold back the others' events, but an empty page means that all are at their end.
 	// A 503 would also undo a segment's advance past other partitions' events.
-	if w.itemCount == 0 && failure != schema.OK && (len(queue) == 0 || !hasAdvanced) {
+	if isFailing() {
 		w.failPage(failure)
 		return false, false
 	}

@@ -82,3 +82,21 @@ func TestFailedGroupLeavesPageToSparseEventsOfAnother(t *testing.T) {
 	f.send("GET /v1/events?partition=0/2", "").expectResponse(200, "order.committed")
 	f.send("GET /v1/events?partition=0/2", "").expectResponse(503, "unavailable")
 }
+
+func TestFailedGroupHidesNoEventsBeyondFirstFanOut(t *testing.T) {
+	t.Parallel()
+	clusterConfig := newConfigWithOrderGroups(t, 2*maxEventFanOut+12)
+	groups := clusterConfig.Layout.ListGroups(layout.Order)
+	f := startFixture(t, clusterConfig, func(group layout.GroupID, _ *schema.Request) schema.Response {
+		page := schema.PageBuilder{}
+		switch group {
+		case groups[0].ID:
+			time.Sleep(maxPageDuration)
+			return schema.Response{Code: schema.Unavailable}
+		case groups[maxEventFanOut+1].ID:
+			page.Add(schema.AppendEvent(nil, newRecord(schema.OK, &schema.Request{Operation: schema.Checkout}).Append(nil), nil))
+		}
+		return schema.Response{Body: page.Finish([]byte{1}, false)}
+	}, defaultTimeouts)
+	f.send("GET /v1/events?partition=0/2", "").expectResponse(200, "order.committed")
+}

@@ -114,8 +114,10 @@ func respondWithCommit(_ layout.GroupID, request *schema.Request) schema.Respons
 }
 
 // newConfig returns a cluster of 3 order, 2 inventory and 2 payment groups. No test dials its addresses.
-func newConfig(t testing.TB) *config.Config {
-	topology := config.Topology{GroupCounts: config.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}}
+func newConfig(t testing.TB) *config.Config { return newConfigWithOrderGroups(t, 3) }
+
+func newConfigWithOrderGroups(t testing.TB, groupCount int) *config.Config {
+	topology := config.Topology{GroupCounts: config.GroupCounts{OrderGroups: groupCount, InventoryGroups: 2, PaymentGroups: 2}}
 	for i := range 10 {
 		role := []string{config.RoleOrder, config.RolePayment}[i/5]
 		topology.Nodes = append(topology.Nodes, config.Node{
@@ -147,10 +149,14 @@ func newFixture(t *testing.T, respond respondFunc) *fixture {
 
 func newFixtureWithTimeouts(t *testing.T, respond respondFunc, timeouts timeouts) *fixture {
 	t.Parallel()
+	return startFixture(t, newConfig(t), respond, timeouts)
+}
+
+func startFixture(t *testing.T, clusterConfig *config.Config, respond respondFunc, timeouts timeouts) *fixture {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(strings.HasSuffix(t.Name(), "/HTTP2"))
 	protocols.SetHTTP1(!protocols.UnencryptedHTTP2())
-	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: newConfig(t), client: &http.Client{Transport: &http.Transport{Protocols: protocols}}}
+	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: clusterConfig, client: &http.Client{Transport: &http.Transport{Protocols: protocols}}}
 	var err error
 	f.tokens, err = f.config.LoadTokens()
 	requireNoError(t, err)
