@@ -23,6 +23,10 @@ const maxFailoverCount = 2
 // only forward it to the same node, and so double the backlog of a leader that has briefly stalled.
 const electionTimeout = 240 * time.Millisecond
 
+// formerLeaderTimeout is how long a patch stays at a former leader that answers nothing. It exceeds the 2 s for which a
+// leader that hands over waits for its patches.
+const formerLeaderTimeout = 3 * time.Second
+
 var (
 	errSilent        = errors.New("the node is silent")
 	errLeaderChanged = fmt.Errorf("the leader changed: %w", httpclient.ErrTimeout)
@@ -137,7 +141,10 @@ func (c *call) HandleStall(isSilent bool) error {
 	}
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
-	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-max(c.exchange.StartedAt, time.Duration(c.node.answeredAt.Load())) >= electionTimeout)
+	silence := httpclient.Now() - max(c.exchange.StartedAt, time.Duration(c.node.answeredAt.Load()))
+	isSilent = isSilent && (!c.wasLeader || isDeposed || silence >= electionTimeout)
+	// HTTP/1.1 pings only a host with many exchanges, so a paused node with a few patches is never reported as silent.
+	isSilent = isSilent || isDeposed && c.exchange.Method == http.MethodPatch && silence >= formerLeaderTimeout
 	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy || c.isForwarderStalled()
 	switch {
 	case !isSuspect, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
