@@ -16,6 +16,8 @@ import (
 const (
 	generationDomain       = ".generation.invalid"
 	maxGenerationNameCount = 32
+	// apiOnlyName is a DNS name that distinguishes an api.pem from the node certificates of the same authority.
+	apiOnlyName = "api.checkoutdb.invalid"
 )
 
 // APITrust says how a client that takes one authority file and compares only DNS names verifies a node's API certificate.
@@ -37,24 +39,41 @@ func (c *Config) LoadAPITrust(node Node) (*APITrust, error) {
 		return &APITrust{AuthorityFile: filepath.Join(c.Directory, authorityFile), HostName: name}, err
 	}
 	path := filepath.Join(directory, apiCertificateFile)
-	name, err := selectAPICertificateName(path, getHost(node.APIAddress))
-	return &APITrust{AuthorityFile: c.selectAPIAuthorityFile(path), HostName: name}, err
-}
-
-// selectAPIAuthorityFile returns ca.pem if that verifies the chain at certificatePath, and otherwise api-ca.pem if it exists.
-func (c *Config) selectAPIAuthorityFile(certificatePath string) string {
-	clusterPath, apiPath := filepath.Join(c.Directory, authorityFile), filepath.Join(c.Directory, apiAuthorityFile)
-	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
-	leaf, err := readLeaf(certificatePath)
-	if errors.Join(err, addCertificates(options.Roots, clusterPath), addCertificates(options.Intermediates, certificatePath)) == nil {
-		if _, err := leaf.Verify(options); err == nil {
-			return clusterPath
+	authorityPath := c.selectAPIAuthorityFile(path)
+	if authorityPath == filepath.Join(c.Directory, authorityFile) {
+		if leaf, err := readLeaf(path); err == nil && slices.Contains(leaf.DNSNames, apiOnlyName) {
+			return &APITrust{AuthorityFile: authorityPath, HostName: apiOnlyName}, nil
+		}
+		// A retired certificate has the same authority, and the hosts that it names are not recorded.
+		if slices.ContainsFunc(c.ListMachines(), func(machine Node) bool { return machine.IsRetired || c.GetConfiguredGeneration(machine) > 0 }) {
+			return nil, fmt.Errorf("%s is signed by ca.key, as the cluster's retired keys are: add the DNS name %s, which distinguishes it from them", path, apiOnlyName)
 		}
 	}
-	if _, err := os.Stat(apiPath); err == nil {
-		return apiPath
+	name, err := selectAPICertificateName(path, getHost(node.APIAddress))
+	return &APITrust{AuthorityFile: authorityPath, HostName: name}, err
+}
+
+// selectAPIAuthorityFile returns ca.pem if that verifies the chain at certificatePath, and otherwise api-ca.pem, unless that
+// is missing or another chain's root.
+func (c *Config) selectAPIAuthorityFile(certificatePath string) string {
+	clusterPath, apiPath := filepath.Join(c.Directory, authorityFile), filepath.Join(c.Directory, apiAuthorityFile)
+	if verifyChain(certificatePath, clusterPath) == nil {
+		return clusterPath
 	}
-	return ""
+	err := verifyChain(certificatePath, apiPath)
+	if _, isOtherRoot := errors.AsType[x509.UnknownAuthorityError](err); isOtherRoot || errors.Is(err, fs.ErrNotExist) {
+		return ""
+	}
+	return apiPath
+}
+
+func verifyChain(certificatePath, authorityPath string) error {
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	leaf, err := readLeaf(certificatePath)
+	if err = errors.Join(err, addCertificates(options.Roots, authorityPath), addCertificates(options.Intermediates, certificatePath)); err == nil {
+		_, err = leaf.Verify(options)
+	}
+	return err
 }
 
 // formatGenerationName returns a DNS name that only the node's certificates from this generation on have. A client that can

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -18,6 +20,48 @@ func TestAPITrustNamesSigningAuthorityAndHostWithoutFinalDot(t *testing.T) {
 		requireNoError(t, err)
 		if expected := (APITrust{AuthorityFile: expectedFile, HostName: "order-1.example"}); trust == nil || *trust != expected {
 			t.Errorf("the trust is %+v, expected %+v", trust, expected)
+		}
+	}
+}
+
+func issueAPICertificate(t *testing.T, c, signer *Config, names ...string) {
+	t.Helper()
+	issuer, err := loadAuthority(signer.Directory)
+	requireNoError(t, err)
+	template := &x509.Certificate{DNSNames: names, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+	directory := t.TempDir()
+	requireNoError(t, writeKeyPair(template, issuer, filepath.Join(directory, apiCertificateFile), filepath.Join(directory, apiKeyFile)))
+	requireNoError(t, os.Rename(filepath.Join(directory, apiCertificateFile), filepath.Join(c.Directory, apiCertificateFile)))
+}
+
+func TestAPITrustAdmitsNoRetiredKeyOfSameAuthority(t *testing.T) {
+	for name, retireKey := range map[string]func(*Node){"rotated": func(n *Node) { n.Generation = 1 }, "removed": func(n *Node) { n.IsRetired = true }} {
+		c := createTestConfig(t)
+		retireKey(&c.ListMachines()[1])
+		issueAPICertificate(t, c, c, "localhost")
+		if trust, err := c.LoadAPITrust(c.Nodes[0]); err == nil || !strings.Contains(err.Error(), apiOnlyName) {
+			t.Errorf("%s: the trust is %+v with the error %v, expected one that names %s", name, trust, err, apiOnlyName)
+		}
+		issueAPICertificate(t, c, c, "localhost", apiOnlyName)
+		if trust, err := c.LoadAPITrust(c.Nodes[0]); err != nil || trust.HostName != apiOnlyName {
+			t.Errorf("%s: the trust is %+v with the error %v, expected the name %s", name, trust, err, apiOnlyName)
+		}
+		issueAPICertificate(t, c, createTestConfig(t), "localhost")
+		_, err := c.LoadAPITrust(c.Nodes[0])
+		requireNoError(t, err)
+	}
+}
+
+func TestAPITrustIgnoresRootOfFormerCertificate(t *testing.T) {
+	c, former := createTestConfig(t), createTestConfig(t)
+	apiPath := filepath.Join(c.Directory, apiAuthorityFile)
+	root, err := os.ReadFile(filepath.Join(former.Directory, authorityFile))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(apiPath, root, publicFileMode))
+	for signer, expectedFile := range map[*Config]string{former: apiPath, createTestConfig(t): ""} {
+		issueAPICertificate(t, c, signer, "localhost")
+		if trust, err := c.LoadAPITrust(c.Nodes[0]); err != nil || trust.AuthorityFile != expectedFile {
+			t.Errorf("the trust is %+v with the error %v, expected the authority file %q", trust, err, expectedFile)
 		}
 	}
 }
