@@ -559,6 +559,7 @@ paths:
       security: []
       parameters:
         - {name: leader_of, in: query, description: A group's name. The response is 503 unless this node leads it., schema: {type: string}}
+        - {name: storefront_hash, in: query, description: "For `restore`: the hexadecimal SHA-256 of the cluster's ID, a space and a token. The response is 503 unless this node accepts that storefront token.", schema: {type: string}}
       responses:
         "503": {$ref: "#/components/responses/Retryable"}
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}

@@ -1,6 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
@@ -19,6 +25,33 @@ func TestRestoreBesideRunningSourceWithSameTokenNeedsFlag(t *testing.T) {
 
 	target.RequireNoError(target.Kill(target.ListNodes()...))
 	source.StartSuccessor(singleGroups).RequireCommand("restore", "--from", directory) // It has its own tokens.
+}
+
+func TestRestoreBesideRunningSourceFindsTokenOfLaterRotation(t *testing.T) {
+	t.Parallel()
+	source := clustertest.Start(t, singleGroups)
+	createShop(t, source, 10, 1000)
+	directory := t.TempDir()
+	takeBackup(source, directory)
+	source.RequireCommand("rotate-token", "storefront")
+	source.RequireCommand("rotate-token", "storefront", "--finish")
+	source.RequireNoError(source.Reload())
+	token, err := os.ReadFile(filepath.Join(source.GetConfigDirectory(), "storefront.token"))
+	source.RequireNoError(err)
+	clustertest.WaitUntil(t, "a node accepts the new token", func() error {
+		if response, body := sendAPIRequest(t, http.MethodGet, source.ListAPIURLs()[0]+"/v1/routing", strings.TrimSpace(string(token)), "", ""); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("it answered %.100s", body)
+		}
+		return nil
+	})
+
+	target := source.StartSuccessor(singleGroups)
+	path := filepath.Join(target.GetConfigDirectory(), "storefront.token")
+	ownToken, err := os.ReadFile(path)
+	target.RequireNoError(errors.Join(err, os.WriteFile(path, token, 0o600)))
+	requireCommandError(t, target, "--independent", "restore", "--from", directory)
+	target.RequireNoError(os.WriteFile(path, ownToken, 0o600))
+	target.RequireCommand("restore", "--from", directory)
 }
 
 // Nothing tells the paused nodes from dead ones, and a restore must not wait for those.

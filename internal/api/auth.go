@@ -71,6 +71,15 @@ func (s *settings) authenticate(header []byte) role {
 	return anonymous
 }
 
+// hasStorefrontHash reports whether hash is the config.HashClusterToken of a valid storefront token.
+func (s *settings) hasStorefrontHash(hash string) bool {
+	var hashes [][]byte
+	for _, token := range s.validTokens.Storefront {
+		hashes = append(hashes, []byte(config.HashClusterToken(s.config.ClusterID, token)))
+	}
+	return containsToken(hashes, []byte(hash))
+}
+
 // containsToken takes a time that depends on the tokens' lengths, and not on their content.
 func containsToken(tokens [][]byte, candidate []byte) bool {
 	matchCount := 0

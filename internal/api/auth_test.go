@@ -27,6 +27,18 @@ func TestEveryBitOfATokenCounts(t *testing.T) {
 	}
 }
 
+func TestHealthCheckMatchesOnlyHashOfStorefrontToken(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	for hash, expectedStatus := range map[string]int{
+		config.HashClusterToken(f.config.ClusterID, f.tokens.Storefront[0]): http.StatusOK,
+		config.HashClusterToken(f.config.ClusterID, f.tokens.Admin[0]):      http.StatusServiceUnavailable,
+		config.HashClusterToken("another", f.tokens.Storefront[0]):          http.StatusServiceUnavailable,
+		"": http.StatusServiceUnavailable,
+	} {
+		f.send("GET /healthz?storefront_hash="+hash, "", "Authorization", "").expectResponse(expectedStatus)
+	}
+}
+
 func TestWaitingFeedRequestGetsNoEventAfterRevocation(t *testing.T) {
 	var isRevoked atomic.Bool
 	var readCount atomic.Int64

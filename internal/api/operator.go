@@ -88,7 +88,12 @@ func (e *exchange) handleStatus() {
 }
 
 // handleHealth with the parameter leader_of lets a proxy find a group's leader with its health checks.
+// With storefront_hash, it lets a restore find out whether a client could use both its cluster and this one.
 func (e *exchange) handleHealth() {
+	if e.query.Has("storefront_hash") && !e.server.settings.Load().hasStorefrontHash(e.query.Get("storefront_hash")) {
+		e.fail(render.Outcome(schema.Unavailable), "this node accepts no token with that storefront_hash")
+		return
+	}
 	if !e.query.Has("leader_of") {
 		e.output = append(e.output, okBody...)
 		return

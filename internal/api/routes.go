@@ -91,7 +91,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /metrics", "get_metrics", metricsReader, unshed, handler{start: (*exchange).handleMetrics}},
 		{"GET /debug/pprof/{profile}?debug&gc&seconds", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
 		{"GET /debug/trace?seconds", "get_trace", admin, unshed, handler{start: (*exchange).handleTrace}},
-		{"GET /healthz?leader_of", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
+		{"GET /healthz?leader_of&storefront_hash", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
 		{"GET /readyz?hosted&voting", "check_ready", anonymous, unshed, handler{start: (*exchange).handleReady}},
 		{"GET /", "redirect_from_root", anonymous, unshed, handler{start: (*exchange).handlePageRedirect}},
 		{"GET /status", "redirect_to_page", anonymous, unshed, handler{start: (*exchange).handlePageRedirect}},

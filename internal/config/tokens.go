@@ -58,6 +58,12 @@ func DeriveTopologyTokens(adminTokens []string) (derived []string) {
 	return derived
 }
 
+// HashClusterToken identifies token in a backup of the cluster clusterID, or to one of its nodes, without revealing it.
+func HashClusterToken(clusterID, token string) string {
+	hash := sha256.Sum256([]byte(clusterID + " " + token))
+	return hex.EncodeToString(hash[:])
+}
+
 // deriveFromToken is HMAC-SHA256 in hexadecimal, so the result for one purpose gives none for another.
 func deriveFromToken(purpose, token string) string {
 	hash := hmac.New(sha256.New, []byte(token))

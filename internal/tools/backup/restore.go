@@ -33,8 +33,10 @@ type restoreRun struct {
 	directory *backupfile.Directory
 	progress  *Progress
 	manifest  *backupfile.Manifest
-	// sourceAddresses are where the point's cluster must not run. It is empty unless both clusters have a storefront token in common.
+	// sourceAddresses are where the point's cluster must not run with one of this cluster's storefront tokens.
 	sourceAddresses []string
+	// sharesTokenWithPoint means that a point of that cluster has the hash of such a token.
+	sharesTokenWithPoint bool
 	// backupID identifies the manifest's content to the groups.
 	backupID uint64
 	// states has, by group ID, the state on which the next change of a mode is conditional.
@@ -72,7 +74,7 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 			return nil, err
 		}
 	} else if !r.IsIndependent && m.ClusterID != c.config.ClusterID {
-		if r.sourceAddresses, err = r.listSourceAddresses(); err != nil {
+		if r.sourceAddresses, r.sharesTokenWithPoint, err = r.listSourceAddresses(); err != nil {
 			return nil, err
 		}
 	}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,11 +9,12 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/concurrent"
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // A restore beside the running source of its backup gives two clusters. If they share a storefront token, one client can
-// commit a key in both. So a point has its nodes' addresses, and such a restore sends each a health check, which needs neither TLS nor a token.
+// commit a key in both. So a point has its nodes' addresses, and a restore sends each a health check, which needs neither TLS nor a token.
 
 // probeTimeout is the delay of a check if the source's machines are gone.
 const probeTimeout = 2 * time.Second
@@ -22,10 +22,10 @@ const probeTimeout = 2 * time.Second
 var probeTransport = &http.Transport{DisableKeepAlives: true}
 
 // hashStorefrontTokens returns nothing for a directory without them.
-func (c *Cluster) hashStorefrontTokens(salt string) (hashes []string) {
+func (c *Cluster) hashStorefrontTokens(clusterID string) (hashes []string) {
 	tokens, _ := c.config.LoadTokens() // Another role's error leaves these usable.
 	for _, token := range tokens.Storefront {
-		hashes = append(hashes, fmt.Sprintf("%x", sha256.Sum256([]byte(salt+" "+token))))
+		hashes = append(hashes, config.HashClusterToken(clusterID, token))
 	}
 	return hashes
 }
@@ -43,20 +43,17 @@ func (b *backupRun) recordSource() {
 }
 
 // listSourceAddresses covers all points, because the restored one may be from before a change of machines or tokens.
-func (r *restoreRun) listSourceAddresses() (addresses []string, err error) {
+func (r *restoreRun) listSourceAddresses() (addresses []string, sharesToken bool, err error) {
 	points, err := r.directory.ListPoints()
-	ownHashes, sharesToken := r.hashStorefrontTokens(r.manifest.ClusterID), false
+	ownHashes := r.hashStorefrontTokens(r.manifest.ClusterID)
 	for _, point := range points {
 		if m := point.Manifest; point.Err == nil && m.ClusterID == r.manifest.ClusterID {
 			addresses = append(addresses, m.APIAddresses...)
 			sharesToken = sharesToken || slices.ContainsFunc(m.StorefrontHashes, func(hash string) bool { return slices.Contains(ownHashes, hash) })
 		}
 	}
-	if !sharesToken {
-		return nil, err
-	}
 	slices.Sort(addresses)
-	return slices.Compact(addresses), err
+	return slices.Compact(addresses), sharesToken, err
 }
 
 // checkSourceStopped counts a node that answers 503 as running, because its cluster can recover.
@@ -67,7 +64,14 @@ func (r *restoreRun) checkSourceStopped(ctx context.Context) error {
 	clusterID := r.manifest.ClusterID
 	return concurrent.RunForEach(ctx, slices.Values(r.sourceAddresses), len(r.sourceAddresses), func(ctx context.Context, address string) error {
 		// Only a node of that cluster refuses another one's ID.
-		if probeHealth(ctx, address, clusterID) != http.StatusOK || probeHealth(ctx, address, r.config.ClusterID) != http.StatusMisdirectedRequest {
+		if probeHealth(ctx, address, clusterID, "") != http.StatusOK || probeHealth(ctx, address, r.config.ClusterID, "") != http.StatusMisdirectedRequest {
+			return ctx.Err()
+		}
+		// No point has the hash of a token from a later rotation.
+		isAccepted := func(hash string) bool {
+			return probeHealth(ctx, address, clusterID, "storefront_hash="+hash) == http.StatusOK
+		}
+		if !r.sharesTokenWithPoint && !slices.ContainsFunc(r.hashStorefrontTokens(clusterID), isAccepted) {
 			return ctx.Err()
 		}
 		return fmt.Errorf("the backup's cluster %s still runs at %s with this one's storefront token, so a client could use both. Stop all its nodes "+
@@ -76,10 +80,10 @@ func (r *restoreRun) checkSourceStopped(ctx context.Context) error {
 }
 
 // probeHealth returns the status code, or 0 without a response.
-func probeHealth(ctx context.Context, address, clusterID string) (statusCode int) {
+func probeHealth(ctx context.Context, address, clusterID, query string) (statusCode int) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request := &http.Request{Method: http.MethodHead, URL: &url.URL{Scheme: "http", Host: address, Path: "/healthz"}, Header: http.Header{"Checkoutdb-Cluster": {clusterID}}}
+	request := &http.Request{Method: http.MethodHead, URL: &url.URL{Scheme: "http", Host: address, Path: "/healthz", RawQuery: query}, Header: http.Header{"Checkoutdb-Cluster": {clusterID}}}
 	response, err := probeTransport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return 0

@@ -6,7 +6,7 @@
 
 **Cause.** The command knew nothing of the old cluster but its ID.
 
-**Fix.** A point has its nodes' API addresses and a salted hash of its storefront token. If the new cluster has that token, `restore` sends each address a health check with the old `cluster_id`, and one with the new. Only a node of the old cluster accepts the first and refuses the second. It then refuses, unless it has `--retire` or `--independent`.
+**Fix.** A point has its nodes' API addresses and a salted hash of its storefront token. `restore` sends each address a health check with the old `cluster_id`, and one with the new. Only a node of the old cluster accepts the first and refuses the second. If the new cluster has that token, it then refuses, unless it has `--retire` or `--independent`.
 It checks before the load and again before the groups serve. The checks are plain `HEAD` requests, so they need neither the old authority nor a token.
 
 | Rejected | Why |
@@ -22,4 +22,19 @@ It checks before the load and again before the groups serve. The checks are plai
 
 **Test.** `TestRestoreBesideRunningSourceWithSameTokenNeedsFlag`.
 
-**Also open.** A tester (a model) rotated the storefront token after the last backup, so no point had its hash (`restore_misses_rotated_token.py`). Asking the old nodes would send the new cluster's token to addresses that it cannot authenticate.
+## A token from after the last backup
+
+**Found by** an independent tester (a model), who rotated the storefront token after the last backup. No point had its hash, so `restore` probed nothing (`restore_misses_rotated_token.py`).
+
+**Fix.** `restore` now always probes. If no point has its token's hash, it sends that hash to the old cluster's nodes, as `/healthz?storefront_hash=`. A node answers 200 only if it accepts that token.
+That also covers a backup from a directory without the storefront token.
+
+| Rejected on paper | Why |
+|---|---|
+| Sending the token | The command cannot authenticate those addresses. |
+| Refusing every token that the new cluster's `init` did not generate | Existing directories have no such record, and a drill may bring its own token. |
+
+**Cost.** The 4 s beside machines that drop packets now also apply with other tokens. The hash travels without TLS, to an address that has answered as the old cluster.
+It reveals no generated token, which has 130 bits, but lets an eavesdropper test guesses of one that an operator chose. Anybody who reaches a node could already do so with a request.
+
+**Tests.** `TestRestoreBesideRunningSourceFindsTokenOfLaterRotation`, `TestHealthCheckMatchesOnlyHashOfStorefrontToken`.
