@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"reflect"
 	"strings"
@@ -23,6 +26,29 @@ func TestClientLacksOperatorCallsAsExpected(t *testing.T) {
 	for _, subject := range []string{"RecoverQuorum", "Faults", "Stats", "Overview", "Metrics", "Health"} {
 		knownissue.ExpectFailure(t, knownissue.Deterministic, !strings.Contains(methodNames.String(), subject), "no method's name contains %s", subject)
 	}
+}
+
+// Another patch applies between each read of the ETag and the arrival of its PATCH, as it does beside a distant client.
+func TestPatchBesideFrequentPatcherGets412AsExpected(t *testing.T) {
+	var version atomic.Int64
+	endpoint := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		switch condition := r.Header.Get("If-Match"); {
+		case r.Method != http.MethodPatch:
+			w.Header().Set("ETag", fmt.Sprintf(`"%d"`, version.Load()))
+			_, _ = io.WriteString(w, `{"sku":"tent"}`)
+		case condition != "" && condition != fmt.Sprintf(`"%d"`, version.Add(1)):
+			w.WriteHeader(http.StatusPreconditionFailed)
+			_, _ = io.WriteString(w, formatProblem("precondition_failed"))
+		default:
+			_, _ = io.WriteString(w, `{"price":1}`)
+		}
+	})
+	c := newClient(t, client.Config{Endpoints: []string{endpoint}, AttemptTimeout: time.Hour, BulkAttemptTimeout: time.Hour, RetryTimeout: time.Second, DisableRouting: true})
+	_, err := c.PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1))})
+	if err != nil && !errors.Is(err, client.PreconditionFailed) {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err != nil, "a patch without IfMatch got 412 in all %d attempts", version.Load())
 }
 
 func TestFirstConnectionsExceedMaxConnectionsAsExpected(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // sendDuringPause returns once the Loops have had time to read the input.
@@ -162,31 +163,49 @@ func TestWriteThatStartsAheadOfUnreadInputIsProbedAgainForDecline(t *testing.T) 
 	f.finishSubmission(f.takeSubmission())
 }
 
+// isUploadProbed uploads for 2*maxUnprobedAge, with gap in the middle. A busy machine can add a stall.
+// onStart gets the write once it has started.
+func (f *divertedFixture) isUploadProbed(gap time.Duration, onStart func(*gateway.Submission)) bool {
+	const interval = 10 * time.Millisecond
+	f.backend.setResponder(respondWithCommit)
+	conn := f.dial()
+	defer conn.Close()
+	padding := int(2 * maxUnprobedAge / interval)
+	_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s",
+		checkoutTarget, f.tokens.Admin[0], len(testCart)+padding, testCart)
+	requireNoError(f.t, err)
+	for i := range padding {
+		if time.Sleep(interval); i == padding/2 {
+			time.Sleep(gap)
+		}
+		_, err = conn.Write([]byte(" "))
+		requireNoError(f.t, err)
+	}
+	submission := f.takeSubmission()
+	defer f.finishSubmission(submission)
+	onStart(submission)
+	requireNoError(f.t, conn.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	size, _ := conn.Read(make([]byte, 1))
+	return size > 0
+}
+
 // A slow link would delay the answer to a PING by all the uploads behind this one.
 func TestUploadIsProbedOnlyAfterStall(t *testing.T) {
-	const interval = 10 * time.Millisecond
 	f := newDivertedFixture(t)
-	f.backend.setResponder(respondWithCommit)
-	// isProbed uploads for 2*maxUnprobedAge, with gap in the middle. A busy machine can add a stall.
-	isProbed := func(gap time.Duration) bool {
-		conn := f.dial()
-		defer conn.Close()
-		padding := int(2 * maxUnprobedAge / interval)
-		_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s",
-			checkoutTarget, f.tokens.Admin[0], len(testCart)+padding, testCart)
-		requireNoError(t, err)
-		for i := range padding {
-			if time.Sleep(interval); i == padding/2 {
-				time.Sleep(gap)
-			}
-			_, err = conn.Write([]byte(" "))
-			requireNoError(t, err)
-		}
-		defer f.finishSubmission(f.takeSubmission())
-		requireNoError(t, conn.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
-		size, _ := conn.Read(make([]byte, 1))
-		return size > 0
-	}
+	isProbed := func(gap time.Duration) bool { return f.isUploadProbed(gap, func(*gateway.Submission) {}) }
 	waitUntil(t, "an upload with a stall is probed", func() bool { return isProbed(2 * maxUnprobedAge) })
 	waitUntil(t, "a steady upload is not probed", func() bool { return !isProbed(0) })
+}
+
+// The connection stands for a slow link that delivers the queued input of a client that has left, ahead of its close.
+func TestDeclineAfterSteadyUploadNeedsNoProofOfClientAsExpected(t *testing.T) {
+	const maxUploadCount = 30 // Only a stall of the machine makes a second one necessary.
+	f, isConfirmed := newDivertedFixture(t), false
+	for i := 0; i < maxUploadCount && !isConfirmed; i++ {
+		isProbed := f.isUploadProbed(0, func(submission *gateway.Submission) {
+			isConfirmed = !submission.IsCancelled.Load() && submission.ProbeClient() == nil
+		})
+		isConfirmed = isConfirmed && !isProbed
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, isConfirmed, "the gateway would confirm a decline, although the client has acknowledged no byte")
 }

@@ -23,3 +23,4 @@ The Go client's timeout of a batch also follows its uploads, and a client that g
 
 **Not fixed.** A client that disconnects during a steady upload is still not probed. Its close follows its queued bytes, so only a round trip through that queue could show it,
 and each batch on a slow link would wait for that. No such probe was built.
+`TestDeclineAfterSteadyUploadNeedsNoProofOfClientAsExpected` shows that neither the write nor its decline waits for the client. Its connection stands for the link's queue.

@@ -28,6 +28,8 @@ An operator who goes back to an abandoned history on purpose must stop all nodes
 **Open.**
 
 - If wrong clocks reverse the order, the argument above applies (`TestMutualRollbackAfterWrongClocksEndsWithSecondReturnAsExpected`). So it does if the histories have parted before `finalize-upgrade`. By reading, two different resizes that give one ID different sources can compare as two bootstraps too.
+- If only the abandoned history has resized, the other database adopts its groups, and has no time for them (`TestRollbackOntoHistoryWithAnotherResizeEndsAsExpected`).
+  That test uses real processes, because the simulator has one layout for all histories. Without its resize, the retry stayed refused for 2 minutes. No fix was tried.
 - Before `finalize-upgrade` nothing is stored (`TestRollbackBeforeFinalizedUpgradeEndsWithSecondReturnAsExpected`). 67b5aa4f must read the log until then, and its leaders would ignore any evidence.
   It skips the retired `RollbackReport` with any content, which could carry the position. That was not built, because command types are never reused. A `PeerPoint` that the old participant lacks covers only order groups, and misleads `salvage`.
 
