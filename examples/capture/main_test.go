@@ -83,6 +83,25 @@ func TestRepeatedOrderSendsCaptureThatWasOnlyReserved(t *testing.T) {
 	}
 }
 
+func TestRepeatedRefundKeepsItsAmount(t *testing.T) {
+	directory := t.TempDir()
+	for run := range 2 {
+		output, err := handleEvents(t, directory, newEvent(client.EventOrderPartiallyRefunded, "part", "order", &client.Refund{Amount: 200}))
+		if !strings.HasPrefix(output, "refund 200 ") || err != nil {
+			t.Errorf("run %d has the output %q and the error %v, expected a refund of 200", run, output, err)
+		}
+	}
+}
+
+// The ledger lacks the key of a capture that precedes it, and another key would charge the card again.
+func TestRepeatedOrderSendsNoCaptureWithKeyOfRefund(t *testing.T) {
+	output, err := handleEvents(t, t.TempDir(), newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}),
+		newEvent(client.EventOrderCommitted, "second", "repeated", nil))
+	if strings.Contains(output, "capture ") || !strings.Contains(output, "review order repeated") || err != nil {
+		t.Errorf("got the output %q and the error %v, expected a review without a capture", output, err)
+	}
+}
+
 func TestUnknownTypeStopsConsumer(t *testing.T) {
 	if output, err := handleEvents(t, t.TempDir(), newEvent("order.later", "event", "order", nil)); output != "" || !strings.Contains(fmt.Sprint(err), "unknown type") {
 		t.Errorf("got the output %q and the error %v, expected only an error", output, err)

@@ -1,8 +1,11 @@
 package httpclient
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestBusyHostsLeaveRoomForFirstConnections(t *testing.T) {
@@ -40,5 +43,29 @@ func TestBusyHostsLeaveRoomForFirstConnections(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestDialsLeaveRoomForFirstConnections(t *testing.T) {
+	const limit, hostCount = 8, 3
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	pool := &Pool{MaxConnections: limit, DisableHTTP2: true, DialTimeout: time.Minute}
+	dialCount := 0
+	var hosts []*Host
+	for range hostCount {
+		hosts = append(hosts, pool.NewHost("http", server.Listener.Addr().String()))
+	}
+	for _, h := range hosts {
+		defer h.Close()
+		h.mutex.Lock() // No dial finishes before the test does.
+		defer h.mutex.Unlock()
+		for range limit {
+			h.startDial(true)
+		}
+		dialCount += h.dialCount
+	}
+	if dialCount != limit {
+		t.Errorf("%d hosts have started %d dials, expected MaxConnections %d", hostCount, dialCount, limit)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/dump"
@@ -159,6 +161,25 @@ func TestHistoriesWithDifferentResizesNeedChoice(t *testing.T) {
 			r.requireKeys(t, RecordVoided, fmt.Sprint("sale-", 1-i))
 			r.requireKeys(t, RecordRecovered, fmt.Sprint("deposit-", 1-i))
 		}
+	}
+}
+
+// Commit counts, positions and streams are matched by ID, so one history's group would be evidence about the other's.
+func TestResizedGroupOfOtherHistoryGetsUnusedID(t *testing.T) {
+	const commonID, resizedID = 0, 1
+	newDump := func(kind layout.Kind, isPreferred bool) *source {
+		replica := &dump.Group{ID: resizedID, CommitCounts: map[layout.GroupID]uint64{commonID: 5, resizedID: 7}, Streams: []participant.StreamSummary{{Coordinator: resizedID}}}
+		description := &dump.Description{Layout: []dump.Placement{{}, {Span: schema.GroupSpan{Kind: kind}, Step: 1}}}
+		return &source{description: description, isPreferred: isPreferred, copies: []*groupCopy{{id: resizedID, replica: replica}}}
+	}
+	preferred, other := newDump(layout.Order, true), newDump(layout.Payment, false)
+	requireNoError(t, (&salvageRun{sources: []*source{other, preferred}, reference: preferred}).mergeLayouts())
+	id, replica := other.copies[0].id, other.copies[0].replica
+	if preferred.copies[0].id != resizedID || id <= resizedID || other.description.Layout[id].Span.Kind != layout.Payment {
+		t.Fatalf("the groups have the IDs %d and %d, expected %d and an unused one", preferred.copies[0].id, id, resizedID)
+	}
+	if replica.ID != id || replica.Streams[0].Coordinator != id || !maps.Equal(replica.CommitCounts, map[layout.GroupID]uint64{commonID: 5, id: 7}) {
+		t.Errorf("the replica is %+v, expected the ID %d in place of %d", replica, id, resizedID)
 	}
 }
 

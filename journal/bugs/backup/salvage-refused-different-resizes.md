@@ -8,7 +8,7 @@
 - **Cause:** both give the next group IDs to their own groups, and the layouts were merged before `--prefer` was read.
 - **Fix:** the preferred dumps give the layout. The other history's groups get unused IDs from the first difference on, also in its streams, counts, positions and lineage. They are then ordinary copies of their slots.
 - **Rejected:** only skipping the check. Commit counts and positions are matched by ID, so one history's group would be evidence about another's.
-- **Tests:** `TestHistoriesWithDifferentResizesNeedChoice`, and `TestSalvageOfHistoriesWithDifferentResizes` on real disks.
+- **Tests:** `TestHistoriesWithDifferentResizesNeedChoice`, and `TestSalvageOfHistoriesWithDifferentResizes` on real disks. `TestResizedGroupOfOtherHistoryGetsUnusedID` covers the new IDs, without which both still pass.
 - **Limit:** three histories with different resizes are refused, and a backup alone cannot choose between two such dumps.
 
 ## Undecided transfers
