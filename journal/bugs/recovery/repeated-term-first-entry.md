@@ -7,7 +7,7 @@ kept its own entry in place of a committed one, and later led. It sold at a repl
 
 **Cause.** A leader changed the history ID only after its first entry had committed. Until then, two leaders of a term wrote equal entries, at different indexes.
 [The earlier fix](repeated-term-before-its-id.md) made a follower reject an append after such an entry. It had exceptions for a leader of the same term, a compacted start of the term, and forwarding by an earlier build.
-Its rejections also kept a restarted follower from ever catching up from a leader of 7cddca29 (N162).
+Its rejections also kept a restarted follower from ever catching up from a leader of 7cddca29 (N162, U27).
 
 **Fix.** The Host fills Raft's empty first entry with the history command, before it stores or sends that entry. Every entry of a term then follows an ID that only its leader has,
 and the comparison of IDs in each append is exact. The leader's second entry is gone.

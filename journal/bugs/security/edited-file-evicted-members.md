@@ -6,6 +6,6 @@
   An uncertified generation still selects the addresses, and makes that one node refuse earlier keys, which it reports as `refused_peer`. Undoing the edit ends that.
 - **Rejected on paper.** Failing the reload would break exports of 67b5aa4f, which lack the certificates. Ignoring the generation would let a node with such an export accept the replaced machine.
   Certificates under `nodes/` would make the previous binary refuse to update the export, and it refuses a new key in `cluster.toml`.
-- **Not covered:** a changed program with a current key can still announce any generation or claim a binding. The fault model excludes a malicious node.
+- **Not covered (U18):** a changed program with a current key can still announce any generation or claim a binding. The fault model excludes a malicious node.
 - **Tests:** `TestOnlyCertifiedGenerationsOfClusterFileAreAnnounced`, `TestGenerationNeedsCertificateOfOwnAuthority`, `TestGenerationOfClusterFileIsEnforcedOnlyLocally`.
 - **Cost:** one signature check per replaced node at a start or reload. With only exports of 67b5aa4f, a generation spreads from the new machine alone, and enters the topology only if that machine leads the metadata group.

@@ -12,7 +12,7 @@
 
 ## A gateway without a writable data directory
 
-- **Symptom:** after a restart it accepted a machine that a spare had replaced, and served its topology.
+- **Symptom (U19):** after a restart it accepted a machine that a spare had replaced, and served its topology.
 - **Cause:** it adopted bindings without saving them, so that an automatic replacement would not cut it off.
 - **Fix:** it saves the table beside the high-water marks, in memory-backed storage, before it processes what follows.
 - **Test:** `TestGatewayWithoutUsableDirectoryKeepsBindingsAcrossRestart`. **Cost:** each gateway has a directory in `/dev/shm`, if it can create one.

@@ -4,7 +4,7 @@
 
 ## A node that missed the rotation
 
-- **Symptom:** a gateway that had been down committed a deposit with the revoked admin token, and `status` passed.
+- **Symptom (part of U17):** a gateway that had been down committed a deposit with the revoked admin token, and `status` passed.
 - **Cause:** tokens came only from each node's files.
 - **Fix:** `rotate-token --finish` appends the token's hash to `revoked-tokens.txt`. Each node adds its file's hashes to the topology, from cluster version 2 on, and a merge keeps them. Every node refuses those tokens, and reports `outdated_token`.
   `status` also reports a node that refuses the admin token or accepts a listed one, which needs no cluster version. A gateway stores no topology, so it waits up to 1 s for one before it listens.

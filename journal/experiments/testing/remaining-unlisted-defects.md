@@ -9,7 +9,7 @@ A model tried each on the current code. Real processes ran on two cores, unless 
 | U62 | A just-saturated link | The load simulator, with two changes of the detector; real TCP statistics | [Open](../../bugs/replication/just-saturated-link-kept-leader.md), also with the default groups |
 | U47 | Late expiries on starved nodes | The load simulator, also with a smaller window | [Open](../../bugs/overload/starved-nodes-delayed-expiries.md), where hardly any checkout is timely |
 | U58 | Waits in a rolling upgrade | Nine rolls from 67b5aa4f, by zone, at 8,000/s. No request failed or stayed unsent. | Partly fixed by [the prefault's pause](../../bugs/storage/prefault-stalled-first-checkouts.md). In alternating runs the roll's longest wait was 3.8, 2.4 and 1.4 s before, and 0.7, 0.4 and 0.4 s after. The rest is that of any zone's return on shared cores. The 2 s on 40 machines were not tried. They came at the first change of leaders, so a cold successor is the guess. |
-| U57 | Waits in a resize | `resize-benchmark.py` from 10 to 20 nodes and back, with 600,000 orders at 4,000/s, after that fix. No request failed, and both audits were clean. | Open, and the cause is not established. On four cores the longest waits were 570 and 463 ms, and 5 of 11 and 23 of 23 other seconds had a p99 over 50 ms, against 2 of 10 before. On two cores they were 3.9 and 1.1 s, the former before any cutover. 30 million orders, which need 52 GB, were not tried. It has no test of its own: the load simulator cannot resize. |
+| U57 | Waits in a resize | `resize-benchmark.py` from 10 to 20 nodes and back, with 600,000 orders at 4,000/s, after that fix. No request failed, and both audits were clean. | Open, and the cause is not established. On four cores the longest waits were 570 and 463 ms, and 5 of 11 and 23 of 23 other seconds had a p99 over 50 ms, against 2 of 10 before. On two cores they were 3.9 and 1.1 s, the former before any cutover. 30 million orders, which need 52 GB, were not tried. The load simulator cannot resize, so [its test](../../bugs/topology/resize-misses-latency-goals.md) shows only the long cutover. |
 | U45 | Refusal beside intact copies | The simulator | [Open](../../bugs/recovery/three-corrupt-logs-stop-group.md). The two parts about early releases were not run. |
 | U28 | No hard bound on memory | 20,000 carts/s of 100 lines were offered for 40 s, with 100,000 in flight and the payment database paused for 20 s. | Not reproduced: the nodes peaked at 502 to 872 MiB. There is still no hard bound. Neither a cgroup nor 168 million orders were tried. |
 | U24 | A restarted node stays `recovering` | 41 kills and restarts at 5,000/s: plain, with a reboot, or with an empty disk | Not reproduced. The cluster was healthy after at most 2.3 s, and all 500,000 checkouts committed. Broken snapshot streams were not tried. |
@@ -21,3 +21,5 @@ A model tried each on the current code. Real processes ran on two cores, unless 
 | U20 | Keys belong to a customer | Nothing | A scope, and no defect. The customer is in the request's path, so another one makes another request and not a retry. A global key would let one customer's `cart-1` refuse or reveal another's, and would change the released meaning of stored keys. A storefront must keep the customer across retries. The card processor bounds the captures of one authorization, but the second order does commit. |
 | U50 | Three narrower promises | Nothing | Scopes, and no defects. Linearizability composes: if each customer and each SKU is linearizable, so is any history of reads and writes of single ones. It promises no snapshot over several requests. A read that overlaps the report of an outcome may precede it, and each later one sees both rows. The prepare has the whole charge on a majority and can only commit, so it survives what the promise requires. |
 | U31 | One `stock_not_conserved` on 100 machines | Nothing, since the data is erased | Probably a false alarm, and no longer decidable. [The audit overlapped 115,453 checkouts](../../bugs/tools/sharded-audit-blamed-stock-for-writes.md), which gave the same output in 3 of 3 local runs whose data was clean. Such an audit now reports `not_idle`. |
+| U65 | The payment groups of `dev` from 24 cores on | Nothing | Fixed: the command reference said 2, and now says 3, as `selectGroupCounts` does. |
+| U66 | The rolling upgrade's test could skip | Nothing | Fixed by e5192d4f: `buildRevision` fails in CI without the release's commit. |
