@@ -13,3 +13,4 @@
 
 **Not fixed.** A distant client can get 412 until `RetryTimeout` beside one that patches the same SKU more often than once per round trip. That is inherent in a compare-and-swap.
 The leases at the leader that once prevented it needed the probes that `If-Match` replaced, and were not built again.
+`TestPatchBesideFrequentPatcherGets412AsExpected` shows it, with a server at which another patch always intervenes.
