@@ -232,6 +232,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of the metadata group, resizes and gateways](experiments/testing/review-of-metadata-and-gateway-fixes.md)
 - [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
 - [Review of the fixes of patches, handovers and probes](experiments/testing/review-of-patch-and-handover-fixes.md)
+- [Review of the fixes of probes, patches and import](experiments/testing/review-of-probe-patch-and-import-fixes.md)
 - [Review of read points, inherited debits and slow coordinators](experiments/testing/review-of-read-points.md)
 - [Review of the follow-ups to the resize and connection fixes](experiments/testing/review-of-resize-and-connection-follow-ups.md)
 - [Review of the fixes of rollbacks, full disks, `bootstrap` and `restore`](experiments/testing/review-of-rollback-and-bootstrap-fixes.md)
@@ -247,6 +248,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)
 - [A simulator with costs](experiments/testing/simulator-costs.md)
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
+- [Tests without their fixes](experiments/testing/tests-without-their-fixes.md)
 - [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
 - [Third independent test: the core as clients see it](experiments/testing/third-test-core.md)
 - [Third test of the operator's tools](experiments/testing/third-test-operator.md)
@@ -305,6 +307,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An HAProxy that started during a DNS outage answered 503 for ever (N151)](bugs/api/proxy-started-during-dns-outage.md)
 - [`--max-connections` also limited requests](bugs/api/proxy-stream-limit.md)
 - [One group's outage blocks a Go client's other checkouts through HAProxy (partly fixed)](bugs/api/proxy-streams-during-outage.md)
+- [HAProxy answered only 503 after `api.pem` had moved to a public authority](bugs/api/proxy-trusted-former-authority.md)
 - [`Upgrade: h2c` got 503 through HAProxy](bugs/api/proxy-upgrade-header.md)
 - [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
 - [A release that named one line ended the whole hold](bugs/api/release-ignored-body.md)
@@ -640,6 +643,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [Commands sent the admin token to a retired machine (N134)](bugs/security/commands-sent-token-to-retired-key.md)
 - [An edit of one node's cluster.toml evicted other nodes for good (N133)](bugs/security/edited-file-evicted-members.md)
+- [HAProxy trusted retired keys if `ca.key` had signed `api.pem`](bugs/security/proxy-trusted-retired-key-beside-api-certificate.md)
 - [A removed machine kept running, and a gateway forgot a replacement (N135)](bugs/security/removed-bound-machine-kept-running.md)
 - [A revoked token still worked (N137)](bugs/security/revoked-token-still-worked.md)
 - [haproxy and trust-bundle wrote files that trusted a retired key (N136)](bugs/security/trust-files-had-retired-keys.md)
@@ -764,6 +768,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A restarted gateway panicked when the status page polled it (N148)](bugs/topology/probe-indexed-stale-layout.md)
 - [A replacement that never ended made `resize` refuse for good (N157)](bugs/topology/replacement-outlived-its-set.md)
 - [`resize` to the current size kept the groups of `init` (N174)](bugs/topology/resize-kept-group-counts.md)
+- [A resize misses its latency goals (U57)](bugs/topology/resize-misses-latency-goals.md)
 - [A node lost a SIGTERM that arrived just before its automatic restart](bugs/topology/restart-lost-sigterm.md)
 - [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
 - [One faulty member held up a resize (N158)](bugs/topology/target-waits-for-dead-member.md)
