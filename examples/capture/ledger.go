@@ -10,15 +10,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"heathmoor.example/checkoutdb/client"
 )
+
+const ledgerSuffix, captureLogName = ".refunds", "captures.jsonl"
 
 // ledger is a directory that stands in for a table outside checkoutdb, or for the processor's lists of captures and
 // refunds. It has a log of the captures, and one file per refunded order. A restore does not roll it back.
 type ledger struct {
 	directory  string
 	captureLog *os.File
+	// otherDirectories are the ledgers of other cursor files, from before a change of the partitions. They are only read.
+	otherDirectories []string
 	// captures is by authorization.
 	captures map[string]capture
 }
@@ -36,30 +41,57 @@ func openLedger(directory string) (*ledger, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, "captures.jsonl"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(filepath.Join(directory, captureLogName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	l := &ledger{directory: directory, captureLog: file, captures: map[string]capture{}}
-	if err := errors.Join(l.loadCaptures(), syncDirectory(directory), syncDirectory(filepath.Dir(directory))); err != nil {
+	size, err := l.loadCaptures(file)
+	if err == nil { // A last line that a crash has cut is of a capture that was never sent.
+		err = errors.Join(file.Truncate(size), file.Sync(), syncDirectory(directory), syncDirectory(filepath.Dir(directory)), l.loadOtherLedgers())
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return l, nil
 }
 
-// loadCaptures drops a last line that a crash has cut, whose capture was never sent.
-func (l *ledger) loadCaptures() error {
-	reader := bufio.NewReader(l.captureLog)
-	for size := 0; ; {
+func (l *ledger) loadOtherLedgers() error {
+	parent := filepath.Dir(l.directory)
+	entries, err := os.ReadDir(parent)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), ledgerSuffix) || entry.Name() == filepath.Base(l.directory) {
+			continue
+		}
+		directory := filepath.Join(parent, entry.Name())
+		l.otherDirectories = append(l.otherDirectories, directory)
+		file, err := os.Open(filepath.Join(directory, captureLogName))
+		if err == nil {
+			_, err = l.loadCaptures(file)
+			err = errors.Join(err, file.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadCaptures returns the size of the file's complete lines.
+func (l *ledger) loadCaptures(file *os.File) (size int64, err error) {
+	for reader := bufio.NewReader(file); ; {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return errors.Join(l.captureLog.Truncate(int64(size)), l.captureLog.Sync())
+			return size, nil
 		}
 		var c capture
 		if err := errors.Join(err, json.Unmarshal(line, &c)); err != nil {
-			return fmt.Errorf("%s at byte %d: %w", l.captureLog.Name(), size, err)
+			return 0, fmt.Errorf("%s at byte %d: %w", file.Name(), size, err)
 		}
-		l.captures[c.Authorization], size = c, size+len(line)
+		l.captures[c.Authorization], size = c, size+int64(len(line))
 	}
 }
 
@@ -80,31 +112,34 @@ func (l *ledger) reserveCaptures(events []client.Event) error {
 	return errors.Join(err, l.captureLog.Sync())
 }
 
-// reserveRefund returns the amount to pay for an EventID, which never changes, and is at most what the other refunds have
-// left of the capture.
-func (l *ledger) reserveRefund(event client.Event, captured capture) (int64, error) {
+// reserveRefund returns the amounts of the capture's refunds by EventID. That of event never changes, and is at most what
+// the others have left of the capture.
+func (l *ledger) reserveRefund(event client.Event, captured capture) (map[string]int64, error) {
 	amounts := map[string]int64{}
-	err := l.loadRecord(captured.OrderID, &amounts)
-	if amount, isReserved := amounts[event.EventID]; isReserved || err != nil {
-		return amount, err
+	err := l.loadRecords(captured.OrderID, amounts)
+	if _, isReserved := amounts[event.EventID]; isReserved || err != nil {
+		return amounts, err
 	}
 	remainder := captured.Amount
 	for _, amount := range amounts {
 		remainder -= amount
 	}
-	amounts[event.EventID] = min(event.Refund.Amount, remainder)
-	return amounts[event.EventID], l.saveRecord(captured.OrderID, amounts)
+	amounts[event.EventID] = max(min(event.Refund.Amount, remainder), 0)
+	return amounts, l.saveRecord(captured.OrderID, amounts)
 }
 
-// loadRecord leaves record unchanged if there is none with name.
-func (l *ledger) loadRecord(name string, record any) error {
-	content, err := os.ReadFile(filepath.Join(l.directory, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// loadRecords adds the records with name, of all ledgers, to amounts.
+func (l *ledger) loadRecords(name string, amounts map[string]int64) error {
+	for _, directory := range append([]string{l.directory}, l.otherDirectories...) {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err == nil {
+			err = json.Unmarshal(content, &amounts)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return json.Unmarshal(content, record)
+	return nil
 }
 
 func (l *ledger) saveRecord(name string, record any) error {

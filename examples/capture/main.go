@@ -12,6 +12,7 @@
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
 //
 // To share the work among N consumers, start each with -partitions N, its own -partition and its own cursor file.
+// Keep all cursor files in one directory: each consumer also reads the ledgers beside its own, since its customers may have had another.
 package main
 
 import (
@@ -21,7 +22,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,7 +55,7 @@ func consumeFeed(config client.Config, cursorPath string, options client.ListOpt
 		return err
 	}
 	defer store.Close()
-	payments, err := openLedger(cursorPath + ".refunds")
+	payments, err := openLedger(cursorPath + ledgerSuffix)
 	if err != nil {
 		return err
 	}
@@ -113,11 +116,19 @@ func settlePayment(event client.Event, payments *ledger) error {
 	case authorization == "":
 		return nil // The order was paid from a stored balance, which also gets its refund.
 	case event.Refund != nil: // An order can have several refunds, each with its own EventID.
-		amount, err := payments.reserveRefund(event, first)
+		amounts, err := payments.reserveRefund(event, first)
 		if err != nil {
 			return err
 		}
-		return callProcessor("refund", amount, authorization, order.OrderID, event.EventID)
+		// If a refund that a restore has lost limits this one, it may have been reserved but never sent.
+		for _, eventID := range slices.Sorted(maps.Keys(amounts)) {
+			if eventID == event.EventID || amounts[event.EventID] < event.Refund.Amount {
+				if err := callProcessor("refund", amounts[eventID], authorization, order.OrderID, eventID); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
 	case first.OrderID == order.OrderID: // The total can be less than the authorized amount.
 		return callProcessor("capture", order.Total, authorization, order.OrderID, event.EventID)
 	default:

@@ -102,6 +102,34 @@ func TestRepeatedOrderSendsNoCaptureWithKeyOfRefund(t *testing.T) {
 	}
 }
 
+func TestLimitedRefundSendsRefundThatWasOnlyReserved(t *testing.T) {
+	directory := t.TempDir()
+	payments, err := openLedger(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lost := newEvent(client.EventOrderPartiallyRefunded, "lost", "order", &client.Refund{Amount: 100})
+	_, err = payments.reserveRefund(lost, capture{OrderID: "order", Amount: 300})
+	if err := errors.Join(err, payments.captureLog.Close()); err != nil {
+		t.Fatal(err)
+	}
+	output, err := handleEvents(t, directory, newEvent(client.EventOrderRefunded, "all", "order", &client.Refund{Amount: 300}))
+	if !strings.HasPrefix(output, "refund 200 on card/1 for order order (key all)\nrefund 100 on card/1 for order order (key lost)\n") || err != nil {
+		t.Errorf("got the output %q and the error %v, expected both refunds under their own keys", output, err)
+	}
+}
+
+func TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne(t *testing.T) {
+	parent := t.TempDir()
+	_, err := handleEvents(t, filepath.Join(parent, "former"+ledgerSuffix), newEvent(client.EventOrderCommitted, "first", "lost", nil),
+		newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}))
+	output, laterErr := handleEvents(t, filepath.Join(parent, "new"+ledgerSuffix), newEvent(client.EventOrderCommitted, "second", "repeated", nil),
+		newEvent(client.EventOrderRefunded, "all", "repeated", &client.Refund{Amount: 300}))
+	if err := errors.Join(err, laterErr); err != nil || strings.Contains(output, "(key second)") || !strings.Contains(output, "refund 200 ") {
+		t.Errorf("got the output %q and the error %v, expected no second capture and a refund of 200", output, err)
+	}
+}
+
 func TestUnknownTypeStopsConsumer(t *testing.T) {
 	if output, err := handleEvents(t, t.TempDir(), newEvent("order.later", "event", "order", nil)); output != "" || !strings.Contains(fmt.Sprint(err), "unknown type") {
 		t.Errorf("got the output %q and the error %v, expected only an error", output, err)

@@ -12,3 +12,9 @@
   Its first fix synced one file per order, and settled 270 orders/s instead of 22,000, as a later tester (a model) found. It now settles 11,800/s on that busy machine (`TestCapturesShareOneFileThatOutlastsTornWrite`).
   That widened a window from one order to a page, as the next tester (a model) showed: a consumer that stopped within a page had recorded captures that it never sent, and after a restore captured 0 of 100 repeated orders.
   A repeated order now sends the first one's capture again, with the first key (`TestRepeatedOrderSendsCaptureThatWasOnlyReserved`).
+
+**Two more gaps of the example's ledger,** found by a later tester of the clients (a model):
+
+- The ledger belonged to one cursor file. Going from one consumer to two after a restore captured a repeated order again. Each consumer now also reads the ledgers beside its own (`TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne`).
+  One shared ledger behind a new flag would have needed a lock and an upgrade step, and would not have been the default.
+- A refund that was reserved but never sent, and then lost by a restore, still limited the later ones, so the card was underpaid. A refund that is limited now sends the others again under their keys (`TestLimitedRefundSendsRefundThatWasOnlyReserved`).
