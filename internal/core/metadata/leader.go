@@ -70,9 +70,8 @@ type leader struct {
 	isCurrent bool
 	// hasObservedZones means that StateMachine.stability is this leader's own.
 	hasObservedZones bool
-	// proposalTick is that of the last proposed change.
-	proposalTick uint64
-	obstacles    error
+	retentions       retentions
+	obstacles        error
 }
 
 func (l *leader) addRequest(now time.Time, request Request) {
@@ -179,7 +178,6 @@ func (l *leader) proposeChange(now time.Time, next *layout.Topology, changeErr e
 func (l *leader) proposeTopology(next *layout.Topology, onDone func(*layout.Topology, error)) {
 	nextStamp := next.ComputeStamp()
 	if nextStamp != l.stamp {
-		l.proposalTick = l.tickCount
 		l.proposer.Propose(encodeSwap(l.stamp, next))
 	}
 	l.isProposing = true
@@ -201,7 +199,8 @@ func (l *leader) runController(now time.Time) {
 	}
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
-	o := observation{reports: l.reports, stamp: l.stamp, now: now, unchangedTicks: l.tickCount - l.proposalTick}
+	l.retentions.observeGroups(l.topology.Groups, l.tickCount)
+	o := observation{reports: l.reports, stamp: l.stamp, now: now, retentions: l.retentions}
 	if l.hasObservedZones && l.tickCount > firstReportTicks { // Before, a member without a report may be running.
 		o.stableTicks = l.stability.tickCount
 	}

@@ -28,8 +28,7 @@ type observation struct {
 	// stableTicks is for how long this leader and its predecessors have seen no zone down.
 	stableTicks uint64
 	now         time.Time
-	// unchangedTicks is for how long this leader has proposed nothing.
-	unchangedTicks uint64
+	retentions  retentions
 }
 
 // finishReplacements removes the operations whose member votes again, or whose replica set has no group left.

@@ -67,7 +67,35 @@ func (a *Agent) renewRetention(now time.Time) {
 	}
 }
 
-// isRetentionOver also counts the leader's ticks, so that a clock which was far ahead cannot keep g for good.
+// retentions has, for each retained group, how long one leader has seen its RetiredAt.
+type retentions map[layout.GroupID]observedRetention
+
+type observedRetention struct {
+	retiredAt           time.Time
+	firstTick, lastTick uint64
+}
+
+func (r *retentions) observeGroups(groups []layout.PlacedGroup, tick uint64) {
+	current := retentions{}
+	for _, g := range groups {
+		if isRetained(g) {
+			observed := (*r)[g.ID]
+			if !observed.retiredAt.Equal(g.RetiredAt) {
+				observed = observedRetention{retiredAt: g.RetiredAt, firstTick: tick}
+			}
+			observed.lastTick = tick
+			current[g.ID] = observed
+		}
+	}
+	*r = current
+}
+
+// isRetentionOver counts the leader's ticks, because its wall clock and the one that has set RetiredAt can both be wrong.
+// The wall clock only shortens the allowance for a renewal.
 func (o *observation) isRetentionOver(g *layout.PlacedGroup, retention time.Duration) bool {
-	return retention == 0 || o.now.Sub(g.RetiredAt) >= retention || o.unchangedTicks >= convertToTicks(max(retention, minRenewedRetention))
+	if o.now.Sub(g.RetiredAt) < retention && retention > 0 {
+		retention = max(retention, minRenewedRetention)
+	}
+	observed := o.retentions[g.ID]
+	return observed.lastTick-observed.firstTick >= convertToTicks(retention)
 }

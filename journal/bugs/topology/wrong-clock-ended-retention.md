@@ -1,0 +1,10 @@
+# One wrong wall clock ended the retention of retired groups
+
+- **Found by** an independent tester of the operator's tools (a model), who offset the wall clock of one node's process. 67b5aa4f has it too.
+- **Symptom:** with the metadata leader's clock 2 h ahead, a feed cursor got 410 19 s after a resize, and the retired groups' files were gone.
+- **Cause:** the leader compared its own wall clock with `RetiredAt`, which one node's wall clock had set.
+- **Fix:** the leader counts its ticks since it first saw each group's current `RetiredAt`.
+- **Rejected:** the clocks of a majority. Reports have no time, and `RetiredAt` would still come from one clock.
+- **Test:** `TestWrongClockNeitherShortensNorExtendsRetention`.
+- **Cost:** a change of that leader starts the retention again, so the files can stay longer. A shorter setting applies at once.
+- **Left:** the budget of automatic replacements per hour also uses that wall clock. A wrong one can only renew or spend the budget, and each replacement still needs its timeout in ticks.
