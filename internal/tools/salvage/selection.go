@@ -151,7 +151,7 @@ func isAsRecent(a, b *groupCopy) bool {
 	case a.source.isAncestor || b.source.isAncestor:
 		return b.source.isAncestor
 	case a.step != b.step && a.replica == nil: // A new group's log starts anew, but the terms of its attempts continue.
-		return a.step > b.step && !recovery.HasTermGap(b.source.manifest.MaxTerm, a.source.manifest.MaxTerm)
+		return a.step > b.step && !recovery.HasTermGap(b.getLastTerm(), a.source.manifest.MaxTerm)
 	case a.step != b.step:
 		return a.step > b.step && descendsFrom(a, b)
 	case a.replica != nil && b.replica != nil:
@@ -165,6 +165,14 @@ func isAsRecent(a, b *groupCopy) bool {
 	}
 	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.endPoint, b.endPoint) >= 0 &&
 		!recovery.HasTermGap(b.endPoint.Term, a.endPoint.Term)
+}
+
+// getLastTerm is the group's own. Other groups of a given-up disk can have joined the terms after a recover-quorum.
+func (c *groupCopy) getLastTerm() uint64 {
+	if c.replica != nil {
+		return c.replica.History.Last.Term
+	}
+	return c.endPoint.Term
 }
 
 // seemsAsRecent only selects the copy whose quantities the records correct. It drops no copy, and decides no patch.

@@ -123,6 +123,17 @@ func TestBackupOfSuccessorIsRecentOnlyWithoutRecovery(t *testing.T) {
 	}
 }
 
+func TestOtherGroupsOfReturnedDiskHideNoRecovery(t *testing.T) {
+	recovered := &source{manifest: &backupfile.Manifest{MaxTerm: 8192 + 9}}
+	for term, expected := range map[uint64]bool{5: false, 8192 + 5: true} {
+		replaced := &groupCopy{source: recovered, replica: &dump.Group{}}
+		replaced.replica.History.Last.Term = term
+		if actual := isAsRecent(&groupCopy{source: recovered, step: 1}, replaced); actual != expected {
+			t.Errorf("isAsRecent is %t for a replaced group with the term %d", actual, term)
+		}
+	}
+}
+
 func TestUncommittedDeclineGivesWayToTransferWithItsKey(t *testing.T) {
 	deposed := newShop()
 	successor, markTail := deposed.fork(1), deposed.markUncommitted(len(deposed.writes))

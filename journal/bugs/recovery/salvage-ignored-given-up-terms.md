@@ -10,3 +10,6 @@
   That misses a gap beside another order group whose term an earlier `recover-quorum` had already raised as far. The report then still has `attributes_chosen`.
 - **Tests:** `TestTailOfGivenUpDiskIsNeverLeftOutSilently`, which had accepted the voiding because the report listed it, and `TestBackupFromAfterRecoveryRevertsNoPatchOfGivenUpDisk`.
 - **Cost:** a backup from after any `recover-quorum` needs `--prefer` beside earlier sources, if a SKU's attributes differ. A backup has no chain that could show which writes were kept.
+
+**A returned disk.** A later tester (a model) started a given-up disk before its dump. Its intact groups rejoined and took the high terms, and the check of a resized backup compared the sources' highest terms, so it missed the gap and reverted a patch.
+It now takes the replaced group's own last term (`TestOtherGroupsOfReturnedDiskHideNoRecovery`).
