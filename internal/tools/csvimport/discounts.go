@@ -69,11 +69,10 @@ func (t *table) checkDiscount(r *row, format NumberFormat) error {
 	// WooCommerce's API exports a running sale's price as the price too.
 	if strings.ContainsAny(t.getRawCell(t.discounts.priceIndex), "123456789") {
 		for _, c := range t.discounts.dateColumns {
-			limit := time.Now()
-			if c.isEnd {
-				limit = limit.Add(-maxDayLength)
+			isPending := func(date cellDate) bool {
+				return date.isSurelyAfter(time.Now()) || c.isStart && date.latest.After(time.Now()) || c.isEnd && date.latest.After(time.Now().Add(-maxDayLength))
 			}
-			if c.isOfSale && slices.ContainsFunc(findDates(t.getRawCell(c.index)), func(date cellDate) bool { return date.latest.After(limit) }) {
+			if c.isOfSale && slices.ContainsFunc(findDates(t.getRawCell(c.index)), isPending) {
 				return t.newScheduledSaleError(c.index)
 			}
 		}

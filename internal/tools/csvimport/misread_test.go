@@ -160,6 +160,7 @@ func TestStrayQuoteDoesNotMergeRows(t *testing.T) {
 		{input: "sku,notes,limit\nA,\"tent, green,\nB,peg 9\",200\n", storedName: "A", isUpdate: true, expectedError: expectedError},
 		{input: "sku, notes, price, stock\nA, \"tent\nfor two, 299, 5\nC, peg 9\", 1, 9000\n", expectedError: expectedError},
 		{input: "sku; notes; price; stock\nA; \"tent\nfor two; 299; 5\nC; peg 9\"; 1; 9000\n", expectedError: expectedError},
+		{input: "\"sku\", \"notes\", \"price\", \"stock\"\nA, \"tent\nfor two, 299, 5\nC, peg 9\", 1, 9000\n", expectedError: expectedError},
 		{input: "sku, notes, limit\nA, \"tent,\nB, peg 9\", 200\n", storedName: "A", isUpdate: true, expectedError: expectedError},
 		{input: "sku, notes, price, stock\nA, \"Light, warm\nand dry\", 299, 5\n", expectedNames: []string{"A"}},
 		{input: "sku,notes,price,stock,\"Weight, kg\"\nA,\"Tent\nSizes 1, 2, 3\nLight, warm\",299,5,1\n", expectedNames: []string{"A"}},

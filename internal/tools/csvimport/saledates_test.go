@@ -58,6 +58,7 @@ func TestOtherDatesBesideSalePriceAreIgnored(t *testing.T) {
 		"Sale price,Last sale date\na,9,1,5," + today + "\nb,9,1,,2020-01-01",
 		"Sale price,Last sale date,Special instructions to packer,Sales to date\na,9,1,5,never,Fragile,12",
 		"Sale price,Sale ends\na,9,1,,2999-01-01",
+		"sale_price,Last sale\na,9,1,9," + time.Now().Format("01/02/2006"),
 		"Sale price,Sale vendor,total_sales,Version,GTIN\na,9,1,5,Acme,46419,1.2.60,2099020112345",
 	} {
 		checkReadError(t, "sku,price,stock,"+columns+"\n", "")

@@ -98,7 +98,10 @@ func openTable(input io.Reader, encodingName string, columns []column) (*table, 
 				continue // A title need not be valid CSV.
 			}
 			t := &table{reader: reader, text: text, columns: columns, header: header, firstCurrencyCells: map[int]string{}}
-			t.hasSpacedSeparators = bytes.Contains(quotedTextPattern.ReplaceAll(text[headerOffset:reader.InputOffset()], nil), []byte(string(separator)+" "))
+			// text has the lines of data, but not the spaces before quoted headings.
+			firstLine, endLine := bytes.Count(text[:headerOffset], []byte("\n")), bytes.Count(text[:reader.InputOffset()], []byte("\n"))
+			headerText := bytes.Join(bytes.SplitAfterN(data, []byte("\n"), endLine+1)[firstLine:endLine], nil)
+			t.hasSpacedSeparators = bytes.Contains(quotedTextPattern.ReplaceAll(headerText, nil), []byte(string(separator)+" "))
 			if err := t.matchHeader(); err != nil {
 				return nil, err
 			}

@@ -27,3 +27,5 @@ That exempted every row of a file that has a space after each separator (U37, fr
 | A stray quote, in rows that alone have spaces after their separators | A description of several lines |
 
 **Cost.** A short last row that ends with its name causes a scan of the stored rows.
+
+**Quoted headings.** A later tester (a model) found that a stray quote still merged rows if the headings were quoted and had spaces before them: those spaces were trimmed before the header was examined. It is now examined as the file has it (`TestStrayQuoteDoesNotMergeRows`).
