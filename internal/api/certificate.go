@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -15,21 +16,39 @@ import (
 // validity is the period in which every certificate of a chain is valid.
 type validity struct{ notBefore, notAfter time.Time }
 
-func getValidity(serverTLS *tls.Config) (validity, error) {
-	var v validity
-	for i, encoded := range serverTLS.Certificates[0].Certificate {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return v, fmt.Errorf("parse certificate %d of the chain: %w", i+1, err)
-		}
-		if i == 0 || certificate.NotBefore.After(v.notBefore) {
+func getValidity(chain []*x509.Certificate) validity {
+	v := validity{chain[0].NotBefore, chain[0].NotAfter}
+	for _, certificate := range chain[1:] {
+		if certificate.NotBefore.After(v.notBefore) {
 			v.notBefore = certificate.NotBefore
 		}
-		if i == 0 || certificate.NotAfter.Before(v.notAfter) {
+		if certificate.NotAfter.Before(v.notAfter) {
 			v.notAfter = certificate.NotAfter
 		}
 	}
-	return v, nil
+	return v
+}
+
+// verifyChain verifies the chain of serverTLS as a command does. If that succeeds, it omits the certificates that a client skips,
+// such as an expired cross-signed root. chain is nil if it cannot be parsed.
+func verifyChain(config *config.Config, node config.Node, serverTLS *tls.Config) (chain []*x509.Certificate, err error) {
+	if chain, err = x509.ParseCertificates(bytes.Join(serverTLS.Certificates[0].Certificate, nil)); err != nil {
+		return nil, fmt.Errorf("parse the chain: %w", err)
+	}
+	clientTLS, err := config.LoadAPIClientTLS()
+	if err != nil {
+		return chain, err
+	}
+	host, _, _ := net.SplitHostPort(node.APIAddress)
+	options := x509.VerifyOptions{DNSName: host, Roots: clientTLS.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, certificate := range chain[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		return chain, err
+	}
+	return slices.DeleteFunc(chain, func(c *x509.Certificate) bool { return !slices.ContainsFunc(paths[0], c.Equal) }), nil
 }
 
 // loadCertificate returns settings that have only serverTLS and validity. previous is nil at the start.
@@ -38,10 +57,19 @@ func loadCertificate(config *config.Config, node config.Node, previous *settings
 		return loaded, err
 	}
 	loaded.serverTLS.NextProtos = []string{http2Protocol, http1Protocol}
-	if loaded.validity, err = getValidity(loaded.serverTLS); err != nil {
+	chain, verifyErr := verifyChain(config, node, loaded.serverTLS)
+	if chain == nil {
+		return loaded, verifyErr
+	}
+	loaded.validity = getValidity(chain)
+	if err := loaded.checkReplacement(previous, time.Now()); err != nil || verifyErr == nil || previous == nil || previous.serverTLS == nil {
 		return loaded, err
 	}
-	return loaded, loaded.checkReplacement(previous, time.Now())
+	// The node may lack the root that its clients have, so only a chain that does verify shows that the new one is worse.
+	if _, err := verifyChain(config, node, previous.serverTLS); err == nil {
+		return loaded, fmt.Errorf("clients would refuse it, unlike the current one; check its names, its intermediates and api-ca.pem: %w", verifyErr)
+	}
+	return loaded, nil
 }
 
 // checkCertificate returns an error if clients would refuse the certificate chain at now.

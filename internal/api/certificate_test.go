@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -59,4 +61,59 @@ func TestInvalidCertificateIsRefusedAtReloadAndReportedAtExpiry(t *testing.T) {
 	requireNoError(t, server.Reload(f.config))
 	server.updateCertificateProblem(now)
 	expectEqual(t, "problems after the renewal", 0, len(server.problems.List()))
+}
+
+type testCertificate struct {
+	*x509.Certificate
+	key ed25519.PrivateKey
+}
+
+// issueCertificate returns an authority's certificate for name. It is self-signed if issuer is nil.
+func issueCertificate(t *testing.T, name string, issuer *testCertificate, notAfter time.Time) *testCertificate {
+	publicKey, key, err := ed25519.GenerateKey(rand.Reader)
+	requireNoError(t, err)
+	issued := &testCertificate{&x509.Certificate{DNSNames: []string{name}, NotAfter: notAfter, IsCA: true, BasicConstraintsValid: true}, key}
+	issued.Subject.CommonName, issued.NotBefore = name, notAfter.AddDate(-1, 0, 0)
+	issuer = cmp.Or(issuer, issued)
+	encoded, err := x509.CreateCertificate(rand.Reader, issued.Certificate, issuer.Certificate, publicKey, issuer.key)
+	requireNoError(t, err)
+	issued.Certificate, err = x509.ParseCertificate(encoded)
+	requireNoError(t, err)
+	return issued
+}
+
+func (f *fixture) writeChain(name string, chain ...*testCertificate) {
+	var content []byte
+	for _, certificate := range chain {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(chain[0].key)
+	requireNoError(f.t, err)
+	requireNoError(f.t, os.WriteFile(filepath.Join(f.config.Directory, name+".pem"), content, 0o600))
+	requireNoError(f.t, os.WriteFile(filepath.Join(f.config.Directory, name+".key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+}
+
+func TestReloadJudgesChainAsClientsDo(t *testing.T) {
+	f, expiry := newFixture(t, respondWithCommit), time.Now().Add(time.Hour)
+	f.config.Nodes[0].APIAddress = "node.example:7200"
+	root := issueCertificate(t, "root", nil, expiry)
+	intermediate := issueCertificate(t, "intermediate", root, expiry)
+	issueLeaf := func(name string) *testCertificate { return issueCertificate(t, name, intermediate, expiry) }
+	f.writeChain("api-ca", root)
+	for _, step := range []struct {
+		name       string
+		chain      []*testCertificate
+		isAccepted bool
+	}{
+		{"a complete chain", []*testCertificate{issueLeaf("node.example"), intermediate}, true},
+		{"no intermediate", []*testCertificate{issueLeaf("node.example")}, false},
+		{"another name", []*testCertificate{issueLeaf("other.example"), intermediate}, false},
+		{"an expired, unused root", []*testCertificate{issueLeaf("node.example"), intermediate, issueCertificate(t, "root", nil, expiry.AddDate(0, -1, 0))}, true},
+	} {
+		f.writeChain("api", step.chain...)
+		err := f.server.Reload(f.config)
+		if isInstalled := bytes.Equal(f.server.settings.Load().serverTLS.Certificates[0].Certificate[0], step.chain[0].Raw); (err == nil) != step.isAccepted || isInstalled != step.isAccepted {
+			t.Errorf("with %s, Reload returned %v and installed it: %t", step.name, err, isInstalled)
+		}
+	}
 }
