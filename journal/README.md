@@ -250,6 +250,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 - [Tests without their fixes](experiments/testing/tests-without-their-fixes.md)
 - [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
+- [Fourth test of the clients and connectors](experiments/testing/fourth-test-clients.md)
 - [Third independent test: the core as clients see it](experiments/testing/third-test-core.md)
 - [Third test of the operator's tools](experiments/testing/third-test-operator.md)
 - [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
