@@ -27,6 +27,10 @@ const minRequestLimit = 4000
 // maxIdleUnsharedCount bounds a server's idle HTTP/1.1 connections. HAProxy does not close them when another server needs a descriptor.
 const maxIdleUnsharedCount = 32
 
+// noTakeoverArgument keeps a thread from taking another's idle connection. An HTTP/2 connection can be idle during its TLS
+// handshake, which HAProxy does not resume after a takeover. Every later request would join it, and wait for the connect timeout.
+const noTakeoverArgument = " pool-low-conn 1000000"
+
 // Options configures the side of the proxy that clients connect to.
 type Options struct {
 	BindAddress string
@@ -127,7 +131,7 @@ func describeNode(clusterConfig *config.Config, member config.Node, addressMetho
 	authorityFile, err := quoteArgument(cmp.Or(trust.AuthorityFile, "@system-ca"))
 	hostName, nameErr := quoteArgument(trust.HostName)
 	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s", authorityFile, hostName)
-	return node{member.Name, server + shared + " alpn h2", server + unshared, clusterConfig.IsSpare(member)}, cmp.Or(err, nameErr)
+	return node{member.Name, server + shared + " alpn h2" + noTakeoverArgument, server + unshared, clusterConfig.IsSpare(member)}, cmp.Or(err, nameErr)
 }
 
 // Generate returns the configuration for a cluster. It refers to files in clusterConfig.Directory, and holds no secret.

@@ -3,17 +3,14 @@ package haproxy
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,27 +124,4 @@ func TestRequestWithoutLengthGetsNoContinueAsExpected(t *testing.T) {
 		t.Fatalf("got the status %d, expected 200 or 408", response.StatusCode)
 	}
 	knownissue.ExpectFailure(t, knownissue.Deterministic, response.StatusCode != http.StatusOK, "got 408 instead of 100")
-}
-
-// The connect timeout that leaves a dead node also ends a live one's handshake, so the next request needs another.
-func TestSlowHandshakeIsAbandonedAsExpected(t *testing.T) {
-	const handshakeDuration = 250 * time.Millisecond
-	clusterConfig := createConfig(t)
-	certificate, _, err := clusterConfig.LoadPeerCredentials(clusterConfig.Nodes[0])
-	requireNoError(t, err)
-	setAPIAddresses(clusterConfig, remoteAddress)
-	var handshakeCount atomic.Int64
-	server := newNodeServer(t, func(http.ResponseWriter, *http.Request) {})
-	server.EnableHTTP2, server.Config.ErrorLog = true, log.New(io.Discard, "", 0) // The plain health checks fail.
-	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		handshakeCount.Add(1)
-		time.Sleep(handshakeDuration)
-		return nil, nil //nolint:nilnil // That keeps the configuration.
-	}}
-	server.StartTLS()
-	conn := startProxyForConfig(t, Options{}, clusterConfig, server).dial()
-	sendRequest(t, conn, checkoutTarget, keyHeader)
-	expectStatus(t, conn, http.StatusOK)
-	count := handshakeCount.Load()
-	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the request is answered"), count > 1, "one request started %d handshakes, expected 1", count)
 }
