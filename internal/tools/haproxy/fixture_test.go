@@ -96,6 +96,13 @@ func (p *proxy) dial() (conn *net.TCPConn) {
 	return conn
 }
 
+// sendToRouter takes the first hop's part for a request that it received age ago.
+func (p *proxy) sendToRouter(target string, age time.Duration) net.Conn {
+	conn := (&proxy{t: p.t, address: getRouterAddress(p.address)}).dial()
+	sendRequest(p.t, conn, target, fmt.Sprint(keyHeader, "\r\nCheckoutdb-Received-At: ", time.Now().Add(-age).UnixMilli()))
+	return conn
+}
+
 func newHTTP2Client(t *testing.T) *http.Client {
 	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1, HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true}}
 	transport.Protocols.SetUnencryptedHTTP2(true)

@@ -102,6 +102,29 @@ func listBackends(clusterConfig *config.Config, g layout.Group, nodes []node) (b
 	return backends
 }
 
+// replicaSet has the name of the first group that has these members.
+type replicaSet struct {
+	Name          string
+	Members       []node
+	MinorityCount int
+}
+
+func listReplicaSets(groups []*layout.Group, nodes []node) (sets []replicaSet) {
+	isListed := map[string]bool{}
+	for _, g := range groups {
+		members := slices.Sorted(slices.Values(g.Members[:]))
+		if key := fmt.Sprint(members); !isListed[key] {
+			isListed[key] = true
+			set := replicaSet{Name: g.Name, MinorityCount: len(members) / 2}
+			for _, member := range members {
+				set.Members = append(set.Members, nodes[member])
+			}
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
 func getSlotOffset(kind layout.Kind) int { return int(kind) * layout.SlotCount }
 
 // getRouterAddress returns the second hop's address: the port of bindAddress, on a loopback address that depends on it.
@@ -161,9 +184,10 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 	var output strings.Builder
 	err := parsed.Execute(&output, map[string]any{
 		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{502, 503, 504},
+		"ReplicaSets": listReplicaSets(clusterConfig.Layout.ListActiveGroups(), nodesByID),
 		"BindAddress": options.BindAddress, "CertificateFile": options.CertificateFile,
 		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": options.MaxConnectionCount + maxRequestCount,
-		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4,
+		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4, "CrowdedCount": options.MaxConnectionCount * 3 / 4,
 		"MaxKeepAliveCount": options.MaxConnectionCount - options.MaxConnectionCount/20, "MaxWaitingCount": options.MaxConnectionCount / 8,
 		"IsSingleHop": options.IsSingleHop, "RouterAddress": getRouterAddress(options.BindAddress),
 		"SlotCount": layout.SlotCount, "InventoryOffset": getSlotOffset(layout.Inventory), "PaymentOffset": getSlotOffset(layout.Payment),

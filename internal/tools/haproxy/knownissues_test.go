@@ -74,6 +74,7 @@ func TestUnavailableGroupOccupiesStreams(t *testing.T) {
 }
 
 // Each waiting HTTP/1.1 request occupies one of MaxConnectionCount connections, until the proxy has told an outage from a stall.
+// That takes seconds unless the group's nodes refuse connections.
 func TestUnavailableGroupOccupiesConnectionsAsExpected(t *testing.T) {
 	const connectionCount = 20
 	var paths sync.Map

@@ -25,9 +25,13 @@ func startProxyWithoutAttemptTimeouts(t *testing.T, options Options, server *htt
 	clusterConfig := createConfig(t)
 	setAPIAddresses(clusterConfig, server.Listener.Addr().String())
 	return startEditedProxy(t, options, clusterConfig, func(text string) string {
-		text = regexp.MustCompile(`(?m)^ +http-request set-timeout .*\n`).ReplaceAllString(strings.NewReplacer(replacements...).Replace(text), "")
-		return regexp.MustCompile(`timeout (check|connect) \w+`).ReplaceAllString(text, "timeout $1 30s")
+		return removeAttemptTimeouts(strings.NewReplacer(replacements...).Replace(text))
 	})
+}
+
+func removeAttemptTimeouts(text string) string {
+	text = regexp.MustCompile(`(?m)^ +http-request set-timeout .*\n`).ReplaceAllString(text, "")
+	return regexp.MustCompile(`timeout (check|connect) \w+`).ReplaceAllString(text, "timeout $1 30s")
 }
 
 func writeProxyCertificate(t *testing.T) string {
@@ -275,19 +279,15 @@ func TestWaitingRequestsAreLimitedInOutageButNotInStall(t *testing.T) {
 			<-r.Context().Done()
 		}
 	}))
-	router := &proxy{t: t, address: getRouterAddress(p.address)}
-	// resendCheckout takes the first hop's part.
 	resendCheckout := func(customer string, age time.Duration) net.Conn {
-		conn := router.dial()
-		sendRequest(t, conn, "POST /v1/customers/"+customer+"/checkouts", fmt.Sprint(keyHeader, "\r\nCheckoutdb-Received-At: ", time.Now().Add(-age).UnixMilli()))
-		return conn
+		return p.sendToRouter("POST /v1/customers/"+customer+"/checkouts", age)
 	}
 	for range connectionCount / 2 {
 		resendCheckout("stalled", 500*time.Millisecond)
 		waitForSignal(t, received)
 	}
-	expectStatus(t, resendCheckout("ann", 4100*time.Millisecond), http.StatusServiceUnavailable)
-	expectStatus(t, resendCheckout("ann", 500*time.Millisecond), http.StatusServiceUnavailable)
+	expectStatus(t, resendCheckout("ann", 4100*time.Millisecond), http.StatusLocked)
+	expectStatus(t, resendCheckout("ann", 500*time.Millisecond), http.StatusLocked)
 	expectStatus(t, resendCheckout("ann", -time.Minute), http.StatusOK) // It is in its first round, however busy the machine is.
 }
 

@@ -44,4 +44,4 @@ In `perf` of those third runs, the last had twice the time in epoll and in the s
 
 ## Noticed
 
-Through HAProxy at 6,000 to 7,000/s, the p99 stayed at 170 to 186 ms for the rest of a run after a stall or a failover, with a p50 of 20 ms. That occurred in one of three runs of 285b82f8, and one of two of 4b6847b0. It is [still open](../../bugs/api/proxy-abandons-slow-handshakes.md).
+Through HAProxy at 6,000 to 7,000/s, the p99 stayed at 170 to 186 ms for the rest of a run after a stall or a failover, with a p50 of 20 ms. That occurred in one of three runs of 285b82f8, and one of two of 4b6847b0. It was [a handshake that HAProxy never resumed](../../bugs/api/proxy-abandons-slow-handshakes.md).
