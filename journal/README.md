@@ -217,6 +217,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### experiments/testing
 
+- [Fourth test of the clients and connectors](experiments/testing/fourth-test-clients.md)
+- [Fourth independent test: the core as clients see it](experiments/testing/fourth-test-core.md)
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
@@ -250,7 +252,6 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Two things that the load simulator still lacks](experiments/testing/simulator-gaps.md)
 - [Tests without their fixes](experiments/testing/tests-without-their-fixes.md)
 - [Third test of the clients and connectors](experiments/testing/third-test-clients.md)
-- [Fourth test of the clients and connectors](experiments/testing/fourth-test-clients.md)
 - [Third independent test: the core as clients see it](experiments/testing/third-test-core.md)
 - [Third test of the operator's tools](experiments/testing/third-test-operator.md)
 - [The untried leads of two reviews](experiments/testing/untried-leads-of-reviews.md)
@@ -313,6 +314,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
 - [A release that named one line ended the whole hold](bugs/api/release-ignored-body.md)
 - [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
+- [A reload judged `api.pem` only by its dates](bugs/api/reload-judged-chain-by-dates.md)
 - [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
 - [With `--single-hop`, a paused storefront failed other clients' lookups (N163)](bugs/api/single-hop-lookup-stall.md)
 - [During one group's outage, a sparse partition got none of another's events (N159)](bugs/api/sparse-partition-lost-its-progress.md)
@@ -774,3 +776,4 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A returning spare reverted an acknowledged setting (N131, U32)](bugs/topology/spare-reverted-setting.md)
 - [One faulty member held up a resize (N158)](bugs/topology/target-waits-for-dead-member.md)
 - [A feed cursor in constant use got 410 at the end of the retention (N112)](bugs/topology/used-cursor-outlived-retention.md)
+- [One wrong wall clock ended the retention of retired groups](bugs/topology/wrong-clock-ended-retention.md)

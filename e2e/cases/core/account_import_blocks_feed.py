@@ -1,0 +1,45 @@
+"""The payment database is down, and four clients repeat a bulk creation of accounts. The feed and the list of orders then fail.
+
+--control sends no creation.
+"""
+import threading
+import time
+
+from case_library import Cluster, build_card_cart, generate_key, run_case
+
+ROW_COUNT, CLIENT_COUNT, DURATION = 10_000, 4, 25
+
+
+def find_violations(cluster: Cluster, is_control: bool) -> list[str]:
+    cluster.start_nodes("--order-groups", "1", "--inventory-groups", "1", "--payment-groups", "1")
+    cluster.create_skus("tent")
+    cluster.send_request("POST", "/v1/customers/ann/checkouts", build_card_cart("tent"), generate_key()).require_status(201)
+    cluster.pause_nodes([node for node in cluster.addresses if node.startswith("payment")])
+    accounts, is_finished = [{"customer_id": generate_key(), "balance": 1} for _ in range(ROW_COUNT)], threading.Event()
+
+    def repeat_creation() -> None:
+        while not is_control and not is_finished.wait(0.5):
+            cluster.send_once("POST", "/v1/accounts", {"accounts": accounts})
+
+    def list_results(path: str) -> list[tuple[int, float]]:
+        results, deadline = [], time.monotonic() + DURATION
+        while (start := time.monotonic()) < deadline:
+            results.append((cluster.send_once("GET", path, node="order-2").status, round(time.monotonic() - start, 1)))
+            time.sleep(0.5)
+        return results
+
+    creators = [cluster.executor.submit(repeat_creation) for _ in range(CLIENT_COUNT)]
+    paths, violations = ["/v1/events", "/v1/orders", "/v1/skus"], []
+    time.sleep(1)
+    for path, results in zip(paths, cluster.executor.map(list_results, paths)):
+        print(path, results)
+        if failure_count := sum(status != 200 for status, _ in results):
+            violations.append(f"{failure_count} of {len(results)} reads of {path} failed")
+    is_finished.set()
+    for creator in creators:
+        creator.result()
+    return violations
+
+
+if __name__ == "__main__":
+    run_case(find_violations)
