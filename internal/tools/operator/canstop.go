@@ -2,9 +2,11 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -22,8 +24,29 @@ func (c *Client) CheckCanStop(ctx context.Context, report *Report, names []strin
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	return RunInParallel(remaining, func(node config.Node) error {
-		return c.Call(ctx, node, http.MethodGet, "/readyz?voting=true", nil, nil)
+		err := c.Call(ctx, node, http.MethodGet, "/readyz?voting=true", nil, nil)
+		if concernsOnlyRetiredGroups(err, c.Config.Layout) {
+			return nil
+		}
+		return err
 	})
+}
+
+// concernsOnlyRetiredGroups recognizes the refusal of a node of the fourth release, during an upgrade from it or back.
+// Its detail has a line for each replica that has not caught up, and a retired group commits nothing.
+func concernsOnlyRetiredGroups(err error, l *layout.Layout) bool {
+	response, isResponse := errors.AsType[*ResponseError](err)
+	if !isResponse {
+		return false
+	}
+	for line := range strings.SplitSeq(response.Detail, "\n") {
+		if !slices.ContainsFunc(l.Groups, func(g layout.Group) bool {
+			return g.State == layout.RetiredGroup && line == "the replica of "+g.Name+" receives no new commits"
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 // CheckReachable returns an error unless the named nodes have answered. No other check tells one that fails to start from a dead one.
