@@ -83,7 +83,7 @@ export class Client {
   }
 
   /** Reads one page of the feed. Needs events.token or the admin token. See also consumeEvents. */
-  getEvents({ cursor, limit, partition, waitSeconds, signal }: EventQuery = {}): Promise<{ data: FeedEvent[]; next_cursor: string }> {
+  getEvents({ cursor, limit, partition, waitSeconds, signal }: EventQuery = {}): Promise<{ data: FeedEvent[]; next_cursor: string; has_more?: true }> {
     const query = formatQuery({ cursor, limit, partition: partition && `${partition.index}/${partition.count}`, wait: waitSeconds });
     return this.#fetchBody({ method: "GET", path: `/v1/events${query}`, waitMs: 1000 * (waitSeconds ?? 0), signal });
   }
