@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -65,9 +66,11 @@ func loadCertificate(config *config.Config, node config.Node, previous *settings
 	if err := loaded.checkReplacement(previous, time.Now()); err != nil || verifyErr == nil || previous == nil || previous.serverTLS == nil {
 		return loaded, err
 	}
-	// The node may lack the root that its clients have, so only a chain that does verify shows that the new one is worse.
-	if _, err := verifyChain(config, node, previous.serverTLS); err == nil {
-		return loaded, fmt.Errorf("clients would refuse it, unlike the current one; check its names, its intermediates and api-ca.pem: %w", verifyErr)
+	// The node may lack a root that its clients have, so it refuses only a chain that lacks what the current one has.
+	current := previous.serverTLS.Certificates[0]
+	hostErr, lacksHost := errors.AsType[x509.HostnameError](verifyErr)
+	if lacksHost && current.Leaf.VerifyHostname(hostErr.Host) == nil || len(chain) == 1 && len(current.Certificate) > 1 {
+		return loaded, fmt.Errorf("it lacks the host name or the intermediates that the current one has, or api-ca.pem lacks its root: %w", verifyErr)
 	}
 	return loaded, nil
 }

@@ -99,6 +99,7 @@ func TestReloadJudgesChainAsClientsDo(t *testing.T) {
 	root := issueCertificate(t, "root", nil, expiry)
 	intermediate := issueCertificate(t, "intermediate", root, expiry)
 	issueLeaf := func(name string) *testCertificate { return issueCertificate(t, name, intermediate, expiry) }
+	otherIntermediate := issueCertificate(t, "other", issueCertificate(t, "other root", nil, expiry), expiry)
 	f.writeChain("api-ca", root)
 	for _, step := range []struct {
 		name       string
@@ -108,6 +109,7 @@ func TestReloadJudgesChainAsClientsDo(t *testing.T) {
 		{"a complete chain", []*testCertificate{issueLeaf("node.example"), intermediate}, true},
 		{"no intermediate", []*testCertificate{issueLeaf("node.example")}, false},
 		{"another name", []*testCertificate{issueLeaf("other.example"), intermediate}, false},
+		{"a root that the node lacks", []*testCertificate{issueCertificate(t, "node.example", otherIntermediate, expiry), otherIntermediate}, true},
 		{"an expired, unused root", []*testCertificate{issueLeaf("node.example"), intermediate, issueCertificate(t, "root", nil, expiry.AddDate(0, -1, 0))}, true},
 	} {
 		f.writeChain("api", step.chain...)

@@ -34,23 +34,31 @@ func (c *Config) LoadAPITrust(node Node) (*APITrust, error) {
 		return nil, nil
 	}
 	directory := c.findAPICertificateDirectory(node)
-	if directory == "" {
+	path, exportedPath := filepath.Join(directory, apiCertificateFile), getExportedAPICertificatePath(c.Directory, node)
+	if _, err := os.Stat(exportedPath); err == nil {
+		path = exportedPath
+	} else if directory == "" {
 		name, err := c.selectNodeCertificateName(node)
 		return &APITrust{AuthorityFile: filepath.Join(c.Directory, authorityFile), HostName: name}, err
 	}
-	path := filepath.Join(directory, apiCertificateFile)
 	authorityPath := c.selectAPIAuthorityFile(path)
-	if authorityPath == filepath.Join(c.Directory, authorityFile) {
+	if verifyChain(filepath.Join(c.Directory, authorityFile), authorityPath) == nil { // api-ca.pem can include ca.pem.
 		if leaf, err := readLeaf(path); err == nil && slices.Contains(leaf.DNSNames, apiOnlyName) {
 			return &APITrust{AuthorityFile: authorityPath, HostName: apiOnlyName}, nil
 		}
 		// A retired certificate has the same authority, and the hosts that it names are not recorded.
 		if slices.ContainsFunc(c.ListMachines(), func(machine Node) bool { return machine.IsRetired || c.GetConfiguredGeneration(machine) > 0 }) {
-			return nil, fmt.Errorf("%s is signed by ca.key, as the cluster's retired keys are: add the DNS name %s, which distinguishes it from them", path, apiOnlyName)
+			return nil, fmt.Errorf("%s verifies both %s and the cluster's retired keys: add the DNS name %s to that certificate, which distinguishes it from them",
+				authorityPath, path, apiOnlyName)
 		}
 	}
 	name, err := selectAPICertificateName(path, getHost(node.APIAddress))
 	return &APITrust{AuthorityFile: authorityPath, HostName: name}, err
+}
+
+// getExportedAPICertificatePath is where another node's export has the own api.pem of node.
+func getExportedAPICertificatePath(directory string, node Node) string {
+	return filepath.Join(directory, "api-certificates", node.Name+".pem")
 }
 
 // selectAPIAuthorityFile returns ca.pem if that verifies the chain at certificatePath, and otherwise api-ca.pem, unless that

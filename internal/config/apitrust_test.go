@@ -65,3 +65,33 @@ func TestAPITrustIgnoresRootOfFormerCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestAPITrustAdmitsNoRetiredKeyThroughBundledAuthority(t *testing.T) {
+	c, signer := createTestConfig(t), createTestConfig(t)
+	c.ListMachines()[1].Generation = 1
+	var bundle []byte
+	for _, owner := range []*Config{signer, c} {
+		root, err := os.ReadFile(filepath.Join(owner.Directory, authorityFile))
+		requireNoError(t, err)
+		bundle = append(bundle, root...)
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(c.Directory, apiAuthorityFile), bundle, publicFileMode))
+	issueAPICertificate(t, c, signer, "localhost")
+	_, err := c.LoadAPITrust(c.Nodes[0])
+	expectError(t, err, apiOnlyName)
+}
+
+func TestExportHasAPITrustOfOtherNodes(t *testing.T) {
+	c, directory := createTestConfig(t), t.TempDir()
+	other := c.Nodes[1]
+	other.APIAddress = "192.0.2.1:7200"
+	issueAPICertificate(t, &Config{Directory: getNodeDirectory(c.Directory, other)}, createTestConfig(t), "own.example")
+	for range 2 { // The second export updates the first.
+		requireNoError(t, c.ExportNode(c.Nodes[0].Name, directory))
+	}
+	exported, err := Load(directory)
+	requireNoError(t, err)
+	if trust, err := exported.LoadAPITrust(other); err != nil || *trust != (APITrust{HostName: "own.example"}) {
+		t.Errorf("the trust is %+v with the error %v, expected the system's roots and the name own.example", trust, err)
+	}
+}

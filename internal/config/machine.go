@@ -88,6 +88,14 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 			return err
 		}
 	}
+	for _, other := range c.ListMachines() {
+		if other.Name == node.Name {
+			continue
+		}
+		if err := mirrorFile(filepath.Join(getNodeDirectory(c.Directory, other), apiCertificateFile), getExportedAPICertificatePath(outputDirectory, other), publicFileMode); err != nil {
+			return err
+		}
+	}
 	if err := c.exportGenerationCertificates(node, outputDirectory); err != nil {
 		return err
 	}
