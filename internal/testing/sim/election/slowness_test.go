@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -77,10 +79,14 @@ func TestUniformlySlowGroupElectsLastingLeader(t *testing.T) {
 func TestTickDoesNotEndCampaignThatStartedWithIt(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		s.RunFor(time.Second)
+		// The leader does not know of this transfer, so it keeps appending. A candidate with a shorter log would rightly lose.
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) })
+		s.RunFor(replication.TickInterval)
 		candidate, term := s.ListFollowers(sim.OrderGroup)[0], s.Groups[sim.OrderGroup].Term
 		candidate.BlockActors(2*replication.TickInterval, message.ReplicationPort)
 		s.TransferLeadership(candidate)
 		s.RunUntil("a new term", func() bool { return s.Groups[sim.OrderGroup].Term > term })
 		sim.RequireEqual("the new leader's term", s.Groups[sim.OrderGroup].Term, term+1)
+		s.ReleaseMessages()
 	})
 }
