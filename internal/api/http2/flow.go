@@ -17,7 +17,7 @@ func (s *Session) receiveWindowUpdate(f *frame) *connectionError {
 	increment := int64(readUint31(f.payload))
 	s.flood.exemptFrameFromRateLimit(&s.flood.unreturnedSize, increment)
 	if f.streamID == 0 {
-		s.sendWindow += increment
+		s.sendWindow, s.hasWindowUpdate = s.sendWindow+increment, true
 		switch {
 		case increment == 0:
 			return newError(protocolError, "WINDOW_UPDATE must not have the increment 0")

@@ -69,6 +69,8 @@ type Session struct {
 	unacknowledgedSize int
 
 	sendWindow, initialSendWindow int64
+	// hasWindowUpdate means that the client has enlarged sendWindow at least once.
+	hasWindowUpdate bool
 	// blockedIDs is the round-robin queue of the streams with an unsent body. It can have IDs of closed streams.
 	blockedIDs []uint32
 	copiedSize int

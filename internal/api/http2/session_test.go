@@ -91,6 +91,31 @@ func TestResponsesShareTheWindow(t *testing.T) {
 	protocoltest.ExpectEqual(t, "IsIdle", true, f.GetState().IsIdle)
 }
 
+// HAProxy 2.6 never returns the window that the DATA of a reset stream has used.
+func TestResetThatLeavesNoInitialWindowEndsConnection(t *testing.T) {
+	for _, test := range []struct {
+		bodySize  int
+		increment uint32
+		expected  string
+	}{
+		{70_000, 0, "GOAWAY 2147483647 NO_ERROR; PING"},
+		{defaultWindowSize, 0, "GOAWAY 2147483647 NO_ERROR; PING"},
+		{defaultWindowSize - 1, 0, ""},
+		{70_000, 1, ""},
+	} {
+		f := newFixture(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20})
+		if test.increment > 0 {
+			f.requireNoError(f.framer.WriteWindowUpdate(0, test.increment))
+		}
+		f.sendRequest(1, "GET /wait")
+		f.expectFrames("")
+		f.handler.Requests[0].Respond(200, strings.Repeat("x", test.bodySize))
+		f.readFrames()
+		f.requireNoError(f.framer.WriteRSTStream(1, http2.ErrCodeCancel))
+		f.expectFrames(test.expected)
+	}
+}
+
 func TestMassCancellationKeepsTheConnection(t *testing.T) {
 	f, id := newFixture(t), uint32(1)
 	for range 5 {

@@ -58,6 +58,11 @@ func (s *Session) receiveReset(f *frame) *connectionError {
 	if st != nil {
 		st.abandon()
 	}
+	// HAProxy 2.6 does not count DATA for the streams that it has reset, and enlarges the window only after other DATA.
+	// No later response on this connection would get its body.
+	if err == nil && s.sendWindow == 0 && !s.hasWindowUpdate {
+		s.Shutdown(s.now)
+	}
 	return err
 }
 
