@@ -242,6 +242,9 @@ func (g *raftGroup) tickElection() {
 	if !g.set.Clock.HasTicked {
 		if status.RaftState == raft.StateLeader { // Heartbeats keep their interval. Raft accepts MsgBeat only from a local thread.
 			g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+			if g.host.isDraining && status.LeadTransferee == raft.None { // The node's exit does not wait for longer ticks.
+				g.transferToAnyFollower()
+			}
 		}
 		return
 	}

@@ -44,6 +44,10 @@ func (r *Replica) HasUnkeyedWrites() bool { return r.hasUnkeyedWrites.Load() }
 func (g *raftGroup) prepareTransfer() (isPrepared bool) {
 	g.postToReplica(TransferPending{g.host.tickCount})
 	t := &g.transfer
+	if g.set.Clock.TickCount-t.lastHandoverTick >= int(MaxHandoverDelay/TickInterval) { // The replica has accepted writes again.
+		t.handoverTicks = 0
+	}
+	t.lastHandoverTick = g.set.Clock.TickCount
 	isImpaired := !g.host.isDraining && g.getCondition(g.self) >= liveness.Degraded
 	mayWrite, maxDelay := g.replica.HasUnkeyedWrites(), MaxHandoverDelay
 	if mayWrite {

@@ -34,8 +34,8 @@ type transfer struct {
 	isVoluntary bool
 	// voluntaryTerm is the term of the last such transfer.
 	voluntaryTerm uint64
-	// handoverTicks is for how long prepareTransfer has delayed the next transfer.
-	handoverTicks int
+	// handoverTicks is for how long prepareTransfer has delayed the next transfer, until lastHandoverTick of the set's Clock.
+	handoverTicks, lastHandoverTick int
 }
 
 // selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.
@@ -120,14 +120,15 @@ func (g *raftGroup) transferToAnyFollower() {
 	if g.node == nil || !g.isLeader() {
 		return
 	}
-	failedID := g.transfer.transfereeID
-	g.transfer.transfereeID = raft.None
+	t := &g.transfer
 	successorID := g.selectSuccessor(func(member int) bool {
-		return getRaftID(member) != failedID && (g.transfer.attemptCount == 0 || !g.set.IsOutOfService(g.getSetMember(member)))
+		return getRaftID(member) != t.transfereeID && (t.attemptCount == 0 || !g.set.IsOutOfService(g.getSetMember(member)))
 	})
-	if successorID != raft.None {
-		g.startTransfer(successorID)
+	if successorID == raft.None {
+		t.transfereeID = raft.None
+		return
 	}
+	g.startTransfer(successorID)
 }
 
 func (g *raftGroup) startTransfer(successorID uint64) {

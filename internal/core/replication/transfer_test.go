@@ -77,3 +77,22 @@ func TestVerySlowLeaderDelaysTransferToUnplannedLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAbandonedHandoverDoesNotShortenNextOne(t *testing.T) {
+	const maxTicks, refusalTicks = int(MaxDrainDelay / TickInterval), int(MaxHandoverDelay / TickInterval)
+	for pauseTicks, expectedTicks := range map[int]int{refusalTicks - 2: 1, refusalTicks: maxTicks} {
+		leader := startHealthySet(t, layout.ReplicaCount)
+		leader.replica.hasUnkeyedWrites.Store(true)
+		countWaitingTicks := func(limit int) (count int) {
+			for ; count < limit && !leader.prepareTransfer(); count++ {
+				leader.set.Clock.TickCount++
+			}
+			return count
+		}
+		countWaitingTicks(maxTicks - 1)
+		leader.set.Clock.TickCount += pauseTicks
+		if count := countWaitingTicks(2 * maxTicks); count != expectedTicks {
+			t.Errorf("after a pause of %d ticks, the transfer waits %d ticks, expected %d", pauseTicks, count, expectedTicks)
+		}
+	}
+}

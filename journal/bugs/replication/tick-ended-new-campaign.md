@@ -9,3 +9,6 @@ Found by `TestUniformlySlowGroupElectsLastingLeader`, after other changes had mo
 **Test.** `TestTickDoesNotEndCampaignThatStartedWithIt`.
 
 **Cost.** None beyond the [measured total](../../experiments/performance/cost-of-fixes.md).
+
+**The test was wrong with seed 6.** It forges `MsgTimeoutNow`, so the leader does not stop appending as in a real transfer. The blocked candidate lacked one entry, and rightly lost.
+The test now holds the appends. It passes 100 seeds, and fails with the first if the fix is removed.

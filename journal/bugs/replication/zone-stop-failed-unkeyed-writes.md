@@ -46,3 +46,15 @@ A `Ping` cannot replace the query, since only order groups answer it.
 
 A third tester (a model) found that the longer wait covered only half of a rolling restart. The transfer back to the restarted node still waited 200 ms, and failed 18 to 23 patches in three restarts with 30 ms between zones.
 Every transfer of a leader that is not impaired now waits up to 2 s while it has such writes (`TestReturnOfLeadershipWaitsForWitnessOfCreation`).
+
+## Three flaws of the wait
+
+A model found these by reading, after a review had named the first. Each test fails without its fix. None explains a failure on real processes.
+
+| Flaw | Fix | Test |
+|---|---|---|
+| A wait that ended without a transfer shortened the next one. | The count starts again after 8 protocol ticks without a `TransferPending`. A shorter gap keeps it, so a successor that lags at times cannot make the wait endless. | `TestAbandonedHandoverDoesNotShortenNextOne` |
+| A draining leader forgot the follower that had failed to take over during the wait's first tick, and chose it every time. | It keeps that ID while there is another candidate. | `TestDrainingLeaderTriesAnotherFollowerAfterFailedTransfer` |
+| With protocol ticks of 100 ms or more, the replica's answer had always expired. The transfer started after 1.6 s at a link delay of 200 ms, but a node waits only 600 ms. | A draining leader tries at every tick of its Host. | `TestDrainingLeaderOfSlowSetStartsTransferAtNextTick` |
+
+A write in the mailbox of a blocked replica failed in none of 180 simulated transfers back, with blocks of up to 10 ms.

@@ -60,9 +60,7 @@ func TestTransferToMemberThatDrainsIsRedirected(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		s.RunFor(2 * time.Second)
 		leader := s.GetLeader(sim.OrderGroup)
-		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgTimeoutNow) })
-		leader.PostEvent(message.ReplicationPort, replication.Drain{})
-		s.RunUntil("the transfer", func() bool { return len(s.Held) > 0 })
+		drainUntilTransfer(s)
 		s.Nodes[s.Held[0].To.Node].PostEvent(message.ReplicationPort, replication.Drain{})
 		s.RunFor(time.Millisecond)
 		s.ReleaseMessages()
@@ -163,6 +161,36 @@ func TestReturnOfLeadershipWaitsForWitnessOfCreation(t *testing.T) {
 			s.RunFor(4 * replication.MaxHandoverDelay)
 			s.ReleaseMessages()
 			sim.RequireEqual("the code", getResponse().Code, schema.OK)
+		}
+	})
+}
+
+// drainUntilTransfer returns once the order leader has sent a MsgTimeoutNow. All of those stay in s.Held.
+func drainUntilTransfer(s *sim.Scenario) {
+	s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgTimeoutNow) })
+	s.GetLeader(sim.OrderGroup).PostEvent(message.ReplicationPort, replication.Drain{})
+	s.RunUntil("the transfer", func() bool { return len(s.Held) > 0 })
+}
+
+func TestDrainingLeaderTriesAnotherFollowerAfterFailedTransfer(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RunFor(2 * time.Second)
+		drainUntilTransfer(s)
+		failed := s.Held[0].To.Node
+		s.RunUntil("a transfer to another follower", func() bool { return s.Held[len(s.Held)-1].To.Node != failed })
+	})
+}
+
+// A slow set has long protocol ticks, but its nodes wait no longer for their transfers before they exit.
+func TestDrainingLeaderOfSlowSetStartsTransferAtNextTick(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.LinkDelay = 200 * time.Millisecond
+		s.RunFor(20 * time.Second)
+		startedAt := s.Now
+		drainUntilTransfer(s)
+		maxDelay := 2*replication.TickInterval + 2*s.LinkDelay // The successor must first acknowledge the last entry.
+		if delay := s.Now - startedAt; delay > maxDelay {
+			sim.Failf("the successor was asked to take over after %v, expected at most %v", delay, maxDelay)
 		}
 	})
 }
