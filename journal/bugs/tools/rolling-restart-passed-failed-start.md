@@ -10,6 +10,7 @@
 - **Rejected:** refusing while any node is down, which breaks the promise that a rollout passes a dead machine. Peers cannot tell a failed start from a machine that was shut down for good.
   A `curl` of `/readyz?voting=true` needs each node's address and the CA, and never passes at a spare.
 - **Test:** `TestRollingRestartHaltsAtNodeThatFailsToStart`.
+  [`rolling_restart_halts_after_failed_start.py`](../../../e2e/cases/operator/rolling_restart_halts_after_failed_start.py) runs the loop that the manual prints. It stops one node, and two with the manual of 67b5aa4f.
 - **Cost:** a script that copied the earlier loop behaves as before, until it adds the flag.
 
 ## The spare
