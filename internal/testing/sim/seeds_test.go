@@ -56,3 +56,6 @@ func TestSeedReplaysIdenticalTrace(t *testing.T) {
 
 // A follower holds a deposed leader's snapshot, which is newer than any that the next leader can send.
 func TestOlderSnapshotRestoresProgress(t *testing.T) { runSeeds(t, 8084945, 1) }
+
+// After a set-back, a refund inherits the timestamp that its order has inherited from a hold.
+func TestRefundMayInheritTimestampOfHold(t *testing.T) { runSeeds(t, 4012985, 1) }

@@ -42,6 +42,9 @@ func (c *checker) checkTimestampOrder(group *layout.Group, records []schema.Reco
 	}
 	// A refund or the end of a hold never precedes its subject, so it can inherit a timestamp from before a set-back.
 	isInherited := map[schema.AttemptID]bool{}
+	inheritsFrom := func(o, subject *outcome) bool {
+		return subject != nil && subject.CreatedAt == o.CreatedAt && isSetBackBetween(&subject.Record, &o.Record)
+	}
 	for _, o := range c.outcomes {
 		subjects := []*outcome{o.order, o.hold}
 		if o.Code == schema.Cancelled { // It takes over the attempt of a checkout, which may have named any of its customer's holds.
@@ -52,7 +55,8 @@ func (c *checker) checkTimestampOrder(group *layout.Group, records []schema.Reco
 			}
 		}
 		for _, subject := range subjects {
-			if o.request.Group == group.ID && subject != nil && subject.CreatedAt == o.CreatedAt && isSetBackBetween(&subject.Record, &o.Record) {
+			// An order can itself have inherited the timestamp of its hold.
+			if o.request.Group == group.ID && (inheritsFrom(o, subject) || subject != nil && subject.CreatedAt == o.CreatedAt && inheritsFrom(subject, subject.hold)) {
 				isInherited[o.Attempt] = true
 			}
 		}

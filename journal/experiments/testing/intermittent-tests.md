@@ -69,3 +69,6 @@ A longer interval of renewal would have restored the old timings, and hidden all
 
 [A reviewer](review-of-follow-up-fixes.md) (a model) confirmed only the third replacement as equally strict. The first then required just one seed within 1 s, and now requires two.
 For the second, 6 of 281 further seeds exceed 30 late expiries, against none at 0fcbc3bd, with similar means. So the old limit may have caught a small regression. f4e48c03 is the suspect; it stays, because it ends 82 to 140 writes without an outcome in another load.
+
+Seed 4012985, at e50c00ba, was the same error one step further. After a set-back, an order took its hold's timestamp, and its refund took the order's, as promised. The checker required the set-back to lie between the order and the refund.
+It now also accepts one between the hold and the order, if all three timestamps are equal (`TestRefundMayInheritTimestampOfHold`).
