@@ -33,6 +33,7 @@ Late expiries of the second test, in the same 281 new seeds:
 | 8321f7f3 | 3.62 | 40 | 6 |
 
 The means do not differ (permutation test, p = 0.26). The tail probably does (Fisher's test, p = 0.03), so the old limit may have caught a small regression. Its cause was not found.
+[Fresh seeds](late-expiries-by-commit.md) did not repeat that difference.
 
 Three planted changes decided nothing. With `leaderTimeoutTicks` at 17, the first test passes in its new form, and in its old form at 0fcbc3bd.
 With `expiryInterval` at 150 ms or `minCreditDelay` at 300 ms, the second meets both its old and its new limits.

@@ -33,7 +33,16 @@ func (e *waitingExpiries) add(queued *queuedPrepare) {
 func (q *prepareQueue) mustDrain(now time.Time) bool {
 	first := q.expiries.firstQueuedAt
 	isOldest := !first.IsZero() && first.Before(q.debits.firstQueuedAt) && now.Sub(first) >= q.drainTime
-	return !isOldest && !q.isShared && !q.undrainedSince.IsZero() && now.Sub(q.undrainedSince) >= maxDebitDelay
+	return !isOldest && !q.isShared && q.isStarving(now)
+}
+
+// isStarving reports whether the debits of q need more time than the batches leave. A queue that is never empty is only busy
+// if each debit leaves it within maxDebitDelay, and a drain would take less than that.
+func (q *prepareQueue) isStarving(now time.Time) bool {
+	if q.undrainedSince.IsZero() || now.Sub(q.undrainedSince) < maxDebitDelay {
+		return false
+	}
+	return now.Sub(q.debits.firstQueuedAt) >= maxDebitDelay || q.drainTime >= maxDebitDelay
 }
 
 // getExpiryDeadline returns when q starts a batch although debits wait, or the zero time.

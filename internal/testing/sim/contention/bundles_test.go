@@ -62,16 +62,10 @@ func runShoppers(t *testing.T, customerCount, inventoryGroupCount int, check fun
 }
 
 func TestBundlesOfConcurrentCustomersExpireLateAsExpected(t *testing.T) {
-	const maxMeanLateCount, maxLateCount = 20, 60 // Most seeds have under 5, and a few over 30.
-	var totalLateCount, seedCount uint64
 	runShoppers(t, 50, 1, func(unansweredCount int, lateCount uint64) {
-		sim.RequireEqual("whether at most 5 holds have no outcome, and few expire late", unansweredCount <= 5 && lateCount <= maxLateCount, true)
-		totalLateCount, seedCount = totalLateCount+lateCount, seedCount+1
+		sim.RequireEqual("whether at most 5 holds have no outcome, and at most 30 expire late", unansweredCount <= 5 && lateCount <= 30, true)
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("at most 5 holds have no outcome, and at most 30 expire late"), lateCount > 0, "%d expiries were late", lateCount)
 	})
-	if totalLateCount > maxMeanLateCount*seedCount {
-		t.Errorf("%d expiries were late in %d seeds, expected at most %d per seed", totalLateCount, seedCount, maxMeanLateCount)
-	}
-	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("at most 5 holds have no outcome, and few expire late"), totalLateCount > 0, "%d expiries were late", totalLateCount)
 }
 
 func TestExpiringBundlesAcrossGroupsStarveDeclinesAsExpected(t *testing.T) {
