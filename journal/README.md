@@ -219,6 +219,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [Fourth test of the clients and connectors](experiments/testing/fourth-test-clients.md)
 - [Fourth independent test: the core as clients see it](experiments/testing/fourth-test-core.md)
+- [Fourth test of the operator's tools](experiments/testing/fourth-test-operator.md)
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
