@@ -109,7 +109,8 @@ func (c *cluster) checkSetHealth(set replicaSet, dead *machine) error {
 func (c *cluster) checkLimits(dead *machine, o observation) error {
 	recentCount, budget := 0, max(minWindowBudget, len(c.machines)*windowBudgetPercent/100)
 	for _, m := range c.Machines {
-		if m.Binding.Number > 0 && o.now.Sub(m.Binding.Time) < replacementWindow {
+		// A time far ahead is from a wrong clock, and must not use the budget until then.
+		if m.Binding.Number > 0 && o.now.Sub(m.Binding.Time).Abs() < replacementWindow {
 			recentCount++
 		}
 	}

@@ -146,6 +146,19 @@ func TestReplacementsPerHourAreLimited(t *testing.T) {
 	}
 }
 
+func TestReplacementsOfClockFarAheadUseNoBudget(t *testing.T) {
+	f := newFixture(4)
+	o := f.newObservation()
+	o.now = startTime.AddDate(1, 0, 0)
+	for _, member := range []layout.NodeID{0, layout.ReplicaCount} {
+		f.requireReplacement(t, member, o)
+		f.startBoundMachine(member, true)
+		finishReplacements(f.topology, f.reports)
+	}
+	o.now = startTime
+	f.requireReplacement(t, 2, o)
+}
+
 func TestReplacementEndsWithItsReplicaSet(t *testing.T) {
 	const member, formerMember = 2, 12
 	f := newFixture(2)

@@ -7,4 +7,5 @@
 - **Rejected:** the clocks of a majority. Reports have no time, and `RetiredAt` would still come from one clock.
 - **Test:** `TestWrongClockNeitherShortensNorExtendsRetention`.
 - **Cost:** a change of that leader starts the retention again, so the files can stay longer. A shorter setting applies at once.
-- **Left:** the budget of automatic replacements per hour also uses that wall clock. A wrong one can only renew or spend the budget, and each replacement still needs its timeout in ticks.
+- **The budget of automatic replacements** uses that wall clock too. I first judged that harmless. The tester then showed that two replacements under a clock 400 days ahead blocked all others after its correction.
+  A time over an hour ahead no longer counts (`TestReplacementsOfClockFarAheadUseNoBudget`). A step of the clock can still renew the budget once, and each replacement needs its timeout in ticks.
