@@ -34,9 +34,41 @@ All order nodes were killed, their clients had a timeout of 30 s, and another cl
 
 The Go client's run with three replica sets was not repeated.
 
-**Still open.** The proxy needs about 5 s to see an outage, so over 800 requests/s fill it until then. A lower threshold would shed the requests of a 2 s stall.
-Each request also still takes its first 750 ms, so about 4,000/s keep it full.
+That rule needs about 5 s to see an outage, so over 800 requests/s filled the proxy until then. A lower threshold would shed the requests of a 2 s stall.
 
 **Cost.** During one group's outage, another group's request that needs a fourth attempt can get 503.
 
 **Tests.** `TestWaitingRequestsAreLimitedInOutageButNotInStall` and `TestUnavailableGroupOccupiesStreams`. `TestUnavailableGroupOccupiesConnectionsAsExpected` is the expected failure of the first seconds.
+
+## Sooner, from health checks
+
+**Fix.** Each replica set has a backend whose checks need six failures, 10 ms apart. That takes 50 ms for a node that refuses connections, and 3 s for a silent one, so a stall of 2 s never counts.
+While a set has no majority and three quarters of the connections have a request in progress, a request gets 503 after its first round.
+
+The second hop also refuses with 423, which the first turns into 503. It had resent each 503 five times, and that made the proxy slower as an outage went on:
+at 2,500/s the healthy groups' p50 rose to 500 to 670 ms after 10 s, against 57 to 350 ms with 423, in one run each.
+
+One of two order replica sets failed. It had half of the customers, whose HTTP/1.1 clients had a timeout of 30 s. In the next 12 s, another client sent 240 checkouts to the healthy set, on new connections and with a timeout of 0.9 s.
+The table has those that committed. Fifteen nodes, the proxy and the clients shared four cores of a busy machine. Each figure is one run, and all but the first row have 1,000 connections and 1,000 checkouts/s.
+
+| Fault | Before | Other checkouts as evidence | **Health checks** |
+|---|---|---|---|
+| Five nodes killed, 4,000 connections, 2,500/s | 56 | | 240 |
+| Five nodes killed | 40, 41 | 240, 240 | 240 |
+| Three killed | 240 | | 240 |
+| Five paused for good | 42 | | **39** |
+| Five paused for 2 s: responses with 503 | | **403** | 0 |
+| All nodes, or all payment nodes, paused for 2 s: responses with 503 | 0 (all nodes) | 0 | 0 |
+
+**Rejected.**
+
+- Other checkouts as evidence: refuse while the proxy is crowded and checkouts have committed without a pause for 5 s. It does not depend on how the nodes fail, but sheds in one replica set's stall of 2 s.
+- A higher default limit, by calculation: each waiting request has three descriptors, so 3 s at 7,500/s need 68,000, and the proxy must start under a hard limit of 16,384.
+
+**Still open.** Silent nodes, as after a power failure, look like a stall for 3 s, so over about 1,300 requests/s fill the proxy. A group whose nodes answer their checks still takes 5 s.
+Once it is full, established connections recover first: it admits 200 new ones per second, so the fourth row's client still waited behind the others after 12 s.
+Each request also still takes its first 750 ms, so about 4,000/s keep it full.
+
+**Cost.** Two more checks per second and node. While any replica set is down, even one that a resize has retired since the file was written, a crowded proxy also refuses in another set's stall.
+
+**Tests.** `TestCrowdedProxyRefusesWaitingRequestsOnlyWithoutMajority`, `TestRefusalInOutageIsNotResent`, and `TestSilentNodeCountsForMajorityDuringStall`, which checks the file's timeouts.
