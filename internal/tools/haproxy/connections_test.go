@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,5 +128,19 @@ func TestClosedConnectionCancelsRequest(t *testing.T) {
 				t.Fatal("the node's request was not cancelled within 30 s")
 			}
 		})
+	}
+}
+
+// HAProxy 3.0 can leave any other attempt at its node. The test applies the file's settings for that version to the installed one.
+func TestHAProxy3MakesOnlyFirstAndLastAttempt(t *testing.T) {
+	var attemptCount atomic.Int32
+	conn := startProxyWithoutAttemptTimeouts(t, Options{IsSingleHop: true}, newNodeServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		attemptCount.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}), "version_atleast(2.7)", "version_atleast(2.6)", "version_before(3.2)", "version_atleast(2.6)").dial()
+	sendRequest(t, conn, checkoutTarget, keyHeader)
+	expectStatus(t, conn, http.StatusServiceUnavailable)
+	if count := attemptCount.Load(); count != 2 {
+		t.Errorf("a round had %d attempts, expected 2", count)
 	}
 }

@@ -72,7 +72,7 @@ func startEditedProxy(t *testing.T, options Options, clusterConfig *config.Confi
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, 100)
 	text, err := Generate(clusterConfig, options)
 	requireNoError(t, err)
-	text = editText(text + "\nglobal\n    nbthread 1\n") // Otherwise chance decides which requests share a connection.
+	text = editText(strings.Replace(text, "\nglobal\n", "\nglobal\n    nbthread 1\n", 1)) // Otherwise chance decides which requests share a connection.
 	directory := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(text), 0o600))
 	p := &proxy{startHAProxy(t, directory), t, options.BindAddress}

@@ -32,12 +32,12 @@ func TestUnfinishedHandshakeBlocksNoRequestOfAnotherThread(t *testing.T) {
 	// Each thread has its own address, and every request has one attempt, at the first node.
 	secondThread := &proxy{t: t, address: devcluster.FormatLoopbackAddress(clustertest.ReservePorts(t, 1))}
 	firstThread := startEditedProxy(t, Options{IsSingleHop: true}, clusterConfig, func(text string) string {
-		text = regexp.MustCompile(`(?m) (check inter|track|http-request set-timeout) .*$`).ReplaceAllString(text, "")
+		text = regexp.MustCompile(`(?m) (check inter|track) .*$`).ReplaceAllString(text, "")
 		return strings.NewReplacer(
 			remoteAddress+" ", server.Listener.Addr().String()+" pool-purge-delay 1h ",
 			"backlog 512", "thread 1\n    bind "+secondThread.address+" thread 2",
 			"verify required", "verify none", // The server has the certificate of only one node.
-			"nbthread 1", "nbthread 2", "retries 2", "retries 0",
+			"nbthread 1", "nbthread 2", "retries 2", "retries 0", "retries 1", "retries 0",
 		).Replace(text)
 	})
 	checkCheckoutStatus := func(p *proxy, expected int) error {
