@@ -50,32 +50,70 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 }
 
 // Three order nodes carry the load of five. They have a third of the real speed, which lowers the rate that is simulated.
+// The longest wait after a cut varies from 0.5 to 1.4 s with the seed, so the strict limits are on the elections, and on a crash,
+// which needs no detection.
 func TestZoneLossNearCapacityRaisesLaterP99AsExpected(t *testing.T) {
 	t.Parallel()
-	const rate, maxP99, maxWait, seedCount = 52_000, 100 * time.Millisecond, time.Second, 4
-	var longestWaits, laterP99s []time.Duration
-	for index := range uint64(seedCount) {
-		c := Start(Options{Seed: index, CoreCount: 1, HasPipelinedRounds: true})
+	const rate, maxP99, maxWait, cutCount, crashCount = 52_000, 100 * time.Millisecond, time.Second, 4, 2
+	startCluster := func(seed uint64) *Cluster {
+		c := Start(Options{Seed: seed, CoreCount: 1, HasPipelinedRounds: true})
 		c.SetConditions(Conditions{Slowdown: 3}, c.SelectNodes(config.RoleOrder)...)
 		c.SetLoad(Load{Rate: rate, IsBench: true, HasRetryBudget: true})
 		c.Run(3 * time.Second) // The leaders spread.
 		before := c.Run(time.Second)
 		c.Run(maxP99)
+		expectSummary(t, "the time before the loss", before.Summarize(), before.Summarize().P99 < maxP99)
+		return c
+	}
+	var longestWaits, laterP99s, cutElectionTimes, crashWaits, crashElectionTimes []time.Duration
+	for seed := range uint64(cutCount) {
+		c := startCluster(seed)
 		c.Isolate(c.SelectNodes("a")...)
 		loss, later := c.Run(3*time.Second), c.Run(time.Second)
 		c.Run(2 * maxP99)
-		expectSummary(t, "the time before the loss", before.Summarize(), before.Summarize().P99 < maxP99)
 		expectSummary(t, "the loss", loss.Summarize(), loss.Summarize().Max <= 2*maxWait)
 		s := later.Summarize()
 		expectSummary(t, "3 s after the loss", s, s.CommitRate >= 0.9*rate && s.ShedCount == 0)
 		longestWaits, laterP99s = append(longestWaits, loss.Summarize().Max), append(laterP99s, s.P99)
+		cutElectionTimes = append(cutElectionTimes, measureLastFailover(t, loss))
 	}
-	// About half of all seeds exceed maxWait.
-	if slices.Sort(longestWaits); longestWaits[seedCount/2-1] > maxWait {
-		t.Errorf("the seeds' longest waits are %v, expected half of them to be at most %v", longestWaits, maxWait)
+	for seed := range uint64(crashCount) {
+		c := startCluster(seed)
+		c.Kill(c.SelectNodes("a")...)
+		crash := c.Run(600 * time.Millisecond)
+		crashWaits, crashElectionTimes = append(crashWaits, crash.Summarize().Max), append(crashElectionTimes, measureLastFailover(t, crash))
 	}
+	expectMean(t, "the last election after a cut", cutElectionTimes, 300*time.Millisecond)
+	expectMean(t, "the longest wait after a cut", longestWaits, 1500*time.Millisecond)
+	expectMean(t, "the last election after a crash", crashElectionTimes, 75*time.Millisecond)
+	expectMean(t, "the longest wait after a crash", crashWaits, 270*time.Millisecond)
 	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("no wait exceeds 2 s"), slices.Max(longestWaits) > maxWait, "longest waits of %v", longestWaits)
 	knownissue.ExpectFailure(t, knownissue.Deterministic, slices.Max(laterP99s) >= maxP99, "p99s of %v, 3 s after the loss", laterP99s)
+}
+
+// measureLastFailover returns the time from the start of phase to its last leader change that is no transfer.
+func measureLastFailover(t *testing.T, phase Phase) (elapsed time.Duration) {
+	t.Helper()
+	s := phase.Summarize()
+	expectSummary(t, "the failover", s, s.FailoverCount > 0)
+	for _, change := range s.LeaderChanges {
+		if !change.IsTransfer {
+			elapsed = max(elapsed, change.At-phase.Start)
+		}
+	}
+	return elapsed
+}
+
+func expectMean(t *testing.T, name string, durations []time.Duration, maxMean time.Duration) {
+	t.Helper()
+	var sum time.Duration
+	for _, duration := range durations {
+		sum += duration
+	}
+	t.Logf("%s: %v", name, durations)
+	if mean := sum / time.Duration(len(durations)); mean > maxMean {
+		t.Errorf("%s takes a mean of %v, expected at most %v", name, mean, maxMean)
+	}
 }
 
 // These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them. The threefold

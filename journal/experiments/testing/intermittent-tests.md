@@ -72,3 +72,17 @@ For the second, 6 of 281 further seeds exceed 30 late expiries, against none at 
 
 Seed 4012985, at e50c00ba, was the same error one step further. After a set-back, an order took its hold's timestamp, and its refund took the order's, as promised. The checker required the set-back to lie between the order and the refund.
 It now also accepts one between the hold and the order, if all three timestamps are equal (`TestRefundMayInheritTimestampOfHold`).
+
+### The limit of a zone's loss, again
+
+[A second reviewer](review-of-probe-patch-and-import-fixes.md#the-changed-tests) (a model) showed that "two of four seeds within 1 s" misses campaigns that are delayed by 4 or 8 ticks, and fails by chance. The longest wait after a cut varies too much for any such limit.
+The test now limits four means, over four cuts and two crashes of the zone. A crash needs no detection, so its times vary least. In ms:
+
+| Quantity | Range over seeds | With a delay of 4 ticks | Limit of the mean | The test's mean with 0, 4, 8 and 16 ticks |
+|---|---|---|--:|---|
+| Last election after a cut | 210 to 290 (44 seeds) | 240 to 400 (24) | 300 | 243, **340**, **405**, **505** |
+| Longest wait after a cut | 550 to 1,361 | 518 to 1,300 | 1,500 | 894, 997, 1,039, 1,465 |
+| Last election after a crash | 30 to 50 (36) | 40 to 160 (16) | 75 | 40, **110**, **155**, **180** |
+| Longest wait after a crash | 157 to 237 | 211 to 399 | 270 | 198, **291**, **348**, **442** |
+
+Each planted delay breaks three limits, and none of those unchanged seeds reaches a limit even alone. The cuts alone would not do: with 4 ticks, 10 of 24 seeds elect within 300 ms. The crashes add a quarter to the simulated time.
