@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // A proxy cancels its readiness checks after 250 ms, and the leader answers them after 500 ms.
@@ -71,6 +72,30 @@ func TestSlowLinkWithVaryingDelayShedsNothing(t *testing.T) {
 			m.run(2*time.Millisecond, 0, 100)
 		}
 	}
+}
+
+// The leader has the capacity for all checkouts. The link with one step is the control.
+func TestLinkDelayThatRisesTwiceShedsCheckoutsAsExpected(t *testing.T) {
+	countShed := func(stepCount int) (shedCount int) {
+		m := newQueueModel()
+		m.run(time.Second, 1, 100)
+		var submissions []*Submission
+		for index := range 2500 {
+			m.latency = time.Duration(600+100*min(index/500, stepCount)) * time.Millisecond
+			submissions = append(submissions, m.submitCheckouts(1))
+			shedCount += m.countsByCode[schema.Overloaded]
+			if index >= 250 {
+				submissions[index-250].IsCancelled.Store(true)
+			}
+			m.run(2*time.Millisecond, 0, 100)
+		}
+		return shedCount
+	}
+	if shedCount := countShed(1); shedCount > 0 {
+		t.Errorf("%d checkouts were shed with one step, expected 0", shedCount)
+	}
+	shedCount := countShed(2)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, shedCount > 0, "%d of 2500 checkouts were shed with two steps", shedCount)
 }
 
 func TestRisingDemandOnSlowLeaderShedsNothing(t *testing.T) {

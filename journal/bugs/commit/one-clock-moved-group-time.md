@@ -13,6 +13,8 @@
 new holds, and carts with a boundary between the two times, wait until a fourth member is heard or the clock is corrected. `status` reports `clocks_disagree`.
 
 **Not covered.** If all three clocks differ, nothing suggests that the lowest is wrong, and it counts. Asking nodes outside the group would break the tie, but give the time a second definition.
+The same holds if the two lowest agree. `TestTwoWrongClocksAmongThreeMembersDelaySaleAsExpected` shows a stored `price_changed` during a sale, with two clocks equally slow, unequally slow, and one slow and one fast.
+Each set of readings also fits a correct lowest clock, for which that decline is right. Waiting whenever any two of the three differ would be safe, but was rejected on paper: a single fast clock beside an unheard member would then stop all holds.
 
 **Tests.** `TestJumpOfLeadersMonotonicClockNeitherOpensSaleNorExpiresHold`, `TestSlowClockAmongThreeMembersCausesNoWrongAnswer` (sim); `TestTimeOfDownMembersIsConfirmedBesideSlowClock`.
 

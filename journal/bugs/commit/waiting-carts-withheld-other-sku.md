@@ -14,3 +14,13 @@ The limit of a queue that blocks for up to 10 s after slow votes also remains.
 **Test.** `TestCartsBehindUnitInDoubtReleaseOtherSKUAtItsStall` (sim).
 
 **Cost.** One more vote per waiting debit and stall, from cluster version 2 on.
+
+## What stays open
+
+Both limits contradict the promise that a stalled coordinator withholds only its own units, so each has an expected failure.
+
+- `TestCartsBehindUnitInDoubtWithholdOtherSKUAsExpected` shows the first 500 ms.
+- `TestDoubtAfterSlowDecisionDelaysCartThatFitsAsExpected` delays one decision by 2.7 s, which raises the stall timeout to 8.1 s, and leaves the next one in doubt. A cart for 1 of 8 unreserved units then waits 0.8 to 1 s, against under 0.2 s without the slow decision.
+  A wait for the whole stall timeout was expected. Probably the cart's retry passes the queue by its priority. An earlier script, which dropped the messages instead of delaying them, showed 4 s.
+
+No fix was built. A lower `maxDrainTime` would undo [the fix for slow links](slow-refunds-kept-sku-contended.md), since a participant cannot tell a slow decision from a lost one.

@@ -13,3 +13,4 @@
 **Cost.** A gateway needs 50 ms more growth to detect a starved leader.
 
 **What remains.** A link that exceeds the clients' timeout can still shed for up to 10 s if its delay rises in two steps, or if writes expire on it.
+`TestLinkDelayThatRisesTwiceShedsCheckoutsAsExpected` shows the former: with 600, 700 and then 800 ms, 1,295 of 2,500 checkouts get 429. No further fix was built. A growing queue gives the gateway the same latencies, so allowing a third step only moves the trigger, and delays the detection of a starved leader again.

@@ -23,3 +23,20 @@ A model tried each on the current code. Real processes ran on two cores, unless 
 | U31 | One `stock_not_conserved` on 100 machines | Nothing, since the data is erased | Probably a false alarm, and no longer decidable. [The audit overlapped 115,453 checkouts](../../bugs/tools/sharded-audit-blamed-stock-for-writes.md), which gave the same output in 3 of 3 local runs whose data was clean. Such an audit now reports `not_idle`. |
 | U65 | The payment groups of `dev` from 24 cores on | Nothing | Fixed: the command reference said 2, and now says 3, as `selectGroupCounts` does. |
 | U66 | The rolling upgrade's test could skip | Nothing | Fixed by e5192d4f: `buildRevision` fails in CI without the release's commit. |
+
+## The remainders of partly fixed defects
+
+A model compared each with the manual. The limits were judged by reading, and nothing ran for them.
+
+| ID | Remainder | Verdict |
+|---|---|---|
+| U7 | Two wrong clocks among three heard members | [Open](../../bugs/commit/one-clock-moved-group-time.md): a wrong answer |
+| U51 | A doubt delays carts that do not need its units | [Open](../../bugs/commit/waiting-carts-withheld-other-sku.md#what-stays-open) |
+| U53 | A link whose delay rises twice | [Open](../../bugs/overload/varying-link-delay-shed-checkouts.md): the manual has the rule, but also says that a slow link is no overload. |
+| U13 | A container without its `/dev/shm` | A limit: [each restart counts as a reboot](../../../docs/operating/deployment.md#install). |
+| U17 | A retired machine has the tokens | A limit: only its key is promised to be useless, and [its disk is to be erased](../../../docs/operating/deployment.md#replace-a-machine). That step now also says to rotate the tokens otherwise. |
+| U28 | No hard bound on memory | A limit: [1,900 MiB holds unless a backlog fills the heap](../../../docs/internals/storage.md#memory). |
+| U41 | A downgrade during `finalize-upgrade` | A limit: the old binary can return [in the step before that command](../../../docs/operating/deployment.md#upgrade). |
+| U43 | A leader change restarts a long backup | A limit: [at most ten times](../../../docs/operating/backup.md#back-up). |
+| U44 | A failed or slow snapshot restarts | A limit: [it starts from the beginning](../../../docs/internals/storage.md#snapshots), and no duration is promised. |
+| U59 | Large concurrent bulk requests get 503 | A limit: any request without an outcome in 5 s does, and [a bulk creation is then repeated](../../../docs/reference/api.md#admin-endpoints). The fixed load has not run on 1,000 nodes. |

@@ -2,6 +2,7 @@ package contention
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -72,6 +74,19 @@ func TestLastUnitSellsAfterStallOfItsQueue(t *testing.T) {
 }
 
 func TestCartsBehindUnitInDoubtReleaseOtherSKUAtItsStall(t *testing.T) {
+	runCartsBehindUnitInDoubt(t, func(s *sim.Sale) { s.RequireAnswers(500 * time.Millisecond) })
+}
+
+func TestCartsBehindUnitInDoubtWithholdOtherSKUAsExpected(t *testing.T) {
+	runCartsBehindUnitInDoubt(t, func(s *sim.Sale) {
+		s.RunFor(200 * time.Millisecond)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, s.AnsweredCount == 0, "the buyer of the other SKU has no outcome after 200 ms")
+		s.RequireAnswers(500 * time.Millisecond)
+	})
+}
+
+// runCartsBehindUnitInDoubt calls check once it has submitted a cart with only the other SKU of the waiting carts.
+func runCartsBehindUnitInDoubt(t *testing.T, check func(s *sim.Sale)) {
 	sim.RunScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *sim.Scenario) {
 		s := sim.NewSale(base)
 		accessory, hot := s.CreateFreeSKU(s.FindName("accessory", 2), 10, schema.NoPurchaseLimit), s.CreateFreeSKU(s.FindName("hot", 3), 1, schema.NoPurchaseLimit)
@@ -85,6 +100,51 @@ func TestCartsBehindUnitInDoubtReleaseOtherSKUAtItsStall(t *testing.T) {
 		}
 		s.RunFor(100 * time.Millisecond)
 		s.Submit(s.NewCart(s.FindName("buyer", 1), accessory), 0)
-		s.RequireAnswers(500 * time.Millisecond)
+		check(s)
 	})
+}
+
+// A slow decision raises the queue's stall timeout, which then applies to the next reservation. The control has no such decision.
+func TestDoubtAfterSlowDecisionDelaysCartThatFitsAsExpected(t *testing.T) {
+	const slowGroup, failedGroup, healthyGroup, stock = 0, 1, 2, 10
+	for _, hasSlowDecision := range []bool{false, true} {
+		sim.RunScriptOnGroups(t, 2, [3]int{3, 1, 1}, func(base *sim.Scenario) {
+			s := sim.NewSale(base)
+			sku := s.CreateFreeSKU(s.FindName("hot", 3), stock, schema.NoPurchaseLimit)
+			sendCart := func(customerPrefix string, group layout.GroupID, quantity int64) *sim.ClientRequest {
+				cart := s.NewCart(s.FindName(customerPrefix, group), sku)
+				cart.Cart.Lines[0].Quantity = quantity
+				return s.Send(cart)
+			}
+			isFromFailedGroup := func(m message.Message) bool { return m.From.Port == message.GetGroupPort(failedGroup) }
+			s.HoldMessages(func(m message.Message) bool {
+				return sim.HasItem(m, commit.CommitItem) && m.From.Port != message.GetGroupPort(healthyGroup)
+			})
+			s.AwaitOutcome(sendCart("slow", slowGroup, 1), schema.OK)
+			sendCart("whole", healthyGroup, stock)
+			s.RunFor(700 * time.Millisecond)
+			s.AwaitOutcome(sendCart("failed", failedGroup, 1), schema.OK)
+			// These carts depend on the unit in doubt, and keep the queue from becoming empty.
+			sendLargeCarts := func(duration time.Duration) {
+				for endAt := s.Now + duration; s.Now < endAt; s.RunFor(200 * time.Millisecond) {
+					sendCart(fmt.Sprint("large", s.Now), healthyGroup, stock-1)
+				}
+			}
+			sendLargeCarts(2 * time.Second)
+			if hasSlowDecision {
+				s.Held = slices.DeleteFunc(s.Held, isFromFailedGroup)
+				s.ReleaseMessages()
+				s.HoldMessages(func(m message.Message) bool { return sim.HasItem(m, commit.CommitItem) && isFromFailedGroup(m) })
+			}
+			sendLargeCarts(time.Second)
+			buyer := sendCart("buyer", healthyGroup, 1)
+			sendLargeCarts(600 * time.Millisecond)
+			if hasSlowDecision {
+				knownissue.ExpectFailure(t, knownissue.Deterministic, buyer.Answer == nil, "a cart for 1 of 8 unreserved units has no outcome after 600 ms")
+			} else {
+				sim.RequireEqual("whether the buyer has an answer in the control", buyer.Answer != nil, true)
+			}
+			s.AwaitOutcome(buyer, schema.OK)
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -201,6 +202,26 @@ func TestSlowClockAmongThreeMembersCausesNoWrongAnswer(t *testing.T) {
 		s.AwaitOutcome(checkout, schema.OK)
 		sim.RequireEqual("whether the hold has its lifetime", s.AwaitOutcome(hold, schema.OK).CreatedAt > getTime(s, -time.Second), true)
 	})
+}
+
+// The same readings come from one correct clock and two that are ahead, where the decline is correct.
+func TestTwoWrongClocksAmongThreeMembersDelaySaleAsExpected(t *testing.T) {
+	for _, secondError := range []time.Duration{-time.Minute, -30 * time.Second, time.Minute} {
+		runWithCorrectClocks(t, func(s *sim.Scenario) {
+			s.RunFor(2 * time.Minute)
+			setSale(s, getTime(s, -10*time.Second), schema.MaxTime, salePrice, schema.NoPurchaseLimit)
+			members := s.ListMembers(sim.OrderGroup)
+			for _, n := range members {
+				n.StopProcess(false)
+			}
+			for i, clockError := range []time.Duration{0, -time.Minute, secondError} {
+				members[i].SetClock(baseOffset + clockError)
+			}
+			code := sim.MustDecode(schema.DecodeRecord(s.Execute(newSaleCheckout(s, "key")).Body)).Code
+			sim.RequireEqual("whether the outcome is OK or PriceChanged", code == schema.OK || code == schema.PriceChanged, true)
+			knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.PriceChanged, "with clock errors of -1m and %v, the sale's price is declined during the sale", secondError)
+		})
+	}
 }
 
 // No member hears another during the outage, so the next leader starts with readings that are as old.
