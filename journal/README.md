@@ -217,11 +217,13 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### experiments/testing
 
+- [Four cases that failed on a starved machine](experiments/testing/cases-on-starved-machine.md)
 - [Fourth test of the clients and connectors](experiments/testing/fourth-test-clients.md)
 - [Fourth independent test: the core as clients see it](experiments/testing/fourth-test-core.md)
 - [Fourth test of the operator's tools](experiments/testing/fourth-test-operator.md)
 - [An independent check of the promises](experiments/testing/independent-check.md)
 - [Intermittent test failures](experiments/testing/intermittent-tests.md)
+- [The seeds with over 30 late expiries were no regression](experiments/testing/late-expiries-by-commit.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
@@ -288,11 +290,14 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Plain connections outlived a reload that enabled TLS](bugs/api/plain-connections-after-tls.md)
 - [A decline was stored for a client whose close was already in the socket](bugs/api/probe-answer-outlived-client.md)
 - [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
-- [Through HAProxy, the p99 can stay near 175 ms after a stall (open)](bugs/api/proxy-abandons-slow-handshakes.md)
+- [With HAProxy 3.0, a checkout was declined after its client had left](bugs/api/proxy-3-kept-second-attempt.md)
+- [Through HAProxy, the p99 stayed near 175 ms after a stall](bugs/api/proxy-abandons-slow-handshakes.md)
 - [HAProxy discarded a batch's partial answer](bugs/api/proxy-discarded-partial-batches.md)
+- [One late response made a proxy connection lose all later bodies](bugs/api/proxy-exhausted-window.md)
 - [An HAProxy file that was written from a node's export accepted retired keys](bugs/api/proxy-file-from-export-accepted-retired-key.md)
 - [HAProxy 3.3 would refuse the generated file](bugs/api/proxy-file-repeated-section-name.md)
 - [Through HAProxy, `Expect: 100-continue` turned a resend into a 500](bugs/api/proxy-forwarded-expect.md)
+- [A proxy file from a node's export refused the nodes with their own `api.pem`](bugs/api/proxy-from-export-lacked-certificates.md)
 - [HAProxy turned every `writes_stopped` into `unavailable`](bugs/api/proxy-hid-writes-stopped.md)
 - [HAProxy refused an operator's certificate for IP addresses](bugs/api/proxy-ip-certificate.md)
 - [One group's outage stopped all checkouts through HAProxy](bugs/api/proxy-kept-abandoned-requests.md)
@@ -409,6 +414,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Carts that spanned inventory groups livelocked at a sell-out](bugs/commit/bundle-livelock.md)
 - [After a burst, bundles behind a unit in doubt kept all stock of their other SKU](bugs/commit/burst-of-bundles-kept-other-sku.md)
 - [Checkouts of a few busy customers starve on scarce funds and stock](bugs/commit/busy-customers-checkouts-starved.md)
+- [A queue that was only busy suspended the deadline of its expiries](bugs/commit/busy-queue-suspended-expiry-deadline.md)
 - [After an accepted payment loss, a cancellation could block its customer and SKUs](bugs/commit/cancelled-count-blocked-customer.md)
 - [Card declines searched all of a customer's orders, one after another](bugs/commit/card-declines-searched-all-orders.md)
 - [Buyers of a unit in doubt got other checkouts shed](bugs/commit/contended-buyers-filled-window.md)
@@ -751,6 +757,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The status page's headline was wrong](bugs/tools/status-page-verdict.md) (superseded)
 - [`status` passed while the next restart would stop a group](bugs/tools/status-trusted-own-views.md)
 - [`trace-report` misaligned a generator's clock (`trace-clock-offset`)](bugs/tools/trace-report-misaligned-generator.md)
+- [The rolling upgrade could not start during a resize's retention](bugs/tools/upgrade-halted-during-retention.md)
 
 ### bugs/topology
 
