@@ -40,8 +40,16 @@ func (r *Replica) publishUnkeyedWrites(now time.Time) {
 // HasUnkeyedWrites is as of the replica's last step. Any goroutine may call it.
 func (r *Replica) HasUnkeyedWrites() bool { return r.hasUnkeyedWrites.Load() }
 
+// AdmitUnkeyedWrite reports whether such a write may start ahead of any TransferPending. It and prepareTransfer each store
+// their flag before they load the other, so either the write is refused or the transfer waits.
+func (p *Proposer) AdmitUnkeyedWrite() bool {
+	p.replica.hasUnkeyedWrites.Store(true)
+	return !p.replica.isTransferPosted.Load()
+}
+
 // prepareTransfer is called at each tick until it reports that the transfer may start.
 func (g *raftGroup) prepareTransfer() (isPrepared bool) {
+	g.replica.isTransferPosted.Store(true)
 	g.postToReplica(TransferPending{g.host.tickCount})
 	t := &g.transfer
 	if g.set.Clock.TickCount-t.lastHandoverTick >= int(MaxHandoverDelay/TickInterval) { // The replica has accepted writes again.

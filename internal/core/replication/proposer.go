@@ -20,6 +20,7 @@ type ReadCallback func(now time.Time, isConfirmed bool)
 
 // Proposer passes one term's commands to the Host, as one log entry per proposal.
 type Proposer struct {
+	replica *Replica
 	group   layout.GroupID
 	term    uint64
 	outbox  message.Outbox

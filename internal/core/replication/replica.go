@@ -99,8 +99,10 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
-	// hasUnkeyedWrites is that of an UnkeyedWriter as of the last Flush.
+	// hasUnkeyedWrites is that of an UnkeyedWriter as of the last Flush or AdmitUnkeyedWrite.
 	hasUnkeyedWrites atomic.Bool
+	// isTransferPosted is set from before the Host posts a TransferPending until the replica has one.
+	isTransferPosted atomic.Bool
 	// pendingTransfer is nil unless it awaits its answer. Before the Host's preparedUntilTick, the replica has no unkeyed write.
 	pendingTransfer   *TransferPending
 	preparedUntilTick atomic.Int64
@@ -174,6 +176,7 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 	case replicaProbe:
 		r.isProbePending.Store(false)
 	case TransferPending:
+		r.isTransferPosted.Store(false)
 		r.pendingTransfer = &event
 		r.machine.Receive(now, m)
 	case CheckpointRequested:
@@ -303,6 +306,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	case entry.Term != r.electedTerm || r.hasLaterRows():
 	case r.proposer == nil:
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
+		r.proposer.replica = r
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
 	case !isHistoryEntry(entry.Data):

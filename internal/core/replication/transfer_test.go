@@ -96,3 +96,14 @@ func TestAbandonedHandoverDoesNotShortenNextOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTransferWaitsForWriteThatIsAdmittedBeforeFlush(t *testing.T) {
+	leader := startHealthySet(t, layout.ReplicaCount)
+	proposer := &Proposer{replica: leader.replica}
+	if !proposer.AdmitUnkeyedWrite() || leader.prepareTransfer() {
+		t.Error("expected the first write to be admitted, and the transfer to wait")
+	}
+	if proposer.AdmitUnkeyedWrite() {
+		t.Error("a write is admitted while a TransferPending is in the mailbox")
+	}
+}

@@ -57,4 +57,13 @@ A model found these by reading, after a review had named the first. Each test fa
 | A draining leader forgot the follower that had failed to take over during the wait's first tick, and chose it every time. | It keeps that ID while there is another candidate. | `TestDrainingLeaderTriesAnotherFollowerAfterFailedTransfer` |
 | With protocol ticks of 100 ms or more, the replica's answer had always expired. The transfer started after 1.6 s at a link delay of 200 ms, but a node waits only 600 ms. | A draining leader tries at every tick of its Host. | `TestDrainingLeaderOfSlowSetStartsTransferAtNextTick` |
 
-A write in the mailbox of a blocked replica failed in none of 180 simulated transfers back, with blocks of up to 10 ms.
+## A write on another thread
+
+Two of 14 runs beside busy loops failed 5 patches and 1, without a failover of the inventory group. The single one failed within 6 ms of a transfer back. The times of the other five were not kept.
+
+- **Cause:** a transfer outside a stop does not wait for the replica's answer. The replica reported a new write only at the end of its Flush, after it had posted the proposal, and could lose its core in between.
+- **Fix:** the replica sets that flag before it starts a write, and then reads one that the Host sets before it reads the first. So the write is refused and sent again, or the transfer waits. A creation of accounts needs a later step for its decision, so it has no such race.
+- **Evidence:** with a sleep of 10 ms in that place and one client, 3 and 2 patches failed in two runs of 12 restarts, and none in two runs with the fix.
+- **Wrong guess:** that the simulator can show it. Its steps are atomic, and a write in a blocked replica's mailbox failed in none of 180 transfers back.
+- **Test:** `TestTransferWaitsForWriteThatIsAdmittedBeforeFlush` covers the two flags, but not the participant's call.
+- **Cost:** two atomic operations per patch or creation of SKUs.

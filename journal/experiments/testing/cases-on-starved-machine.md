@@ -9,3 +9,5 @@ Except for N160, that needed a cluster, or one node, with a lower priority than 
 | N160: `status --wait` reported late probes | With 4 loops, `bootstrap` did not end within the script's 180 s. It passed on four idle cores. | Its 512 order groups need several cores. | The set-up failed, before any check of a cursor. |
 | N163: 69 of 3,048 lookups failed | It passed with 4 loops. At `nice` 10, 139 of 2,408 failed, and 242 of 2,340 without the paused storefront. | [A connection without a window](../../bugs/api/proxy-exhausted-window.md) | Fixed. Of four later runs, three had no failure, and one had 37 answers with 429 in the first second of the starvation. |
 | N166: 16 writes got 503 | Five runs with 4 or 14 loops passed. At `nice` 10 with 6 loops, two runs failed 48 and 37 writes. | Each failure came within 0.7 s of a quorum's finding that the inventory leader was slow or silent. None coincided with one of the 23 planned transfers, or with a stop. | These were failovers, in which the outcome of a write without a key is unknown. The script counts them as planned changes. |
+
+Nine later runs of N166 with 4 loops found [a rarer race in planned transfers](../../bugs/replication/zone-stop-failed-unkeyed-writes.md#a-write-on-another-thread), which is fixed. The first failure's logs are gone, so either cause may have contributed to it.

@@ -21,7 +21,7 @@ func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
 }
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
-	if p.maintainer.GetPausedEpoch(p.now, p.leader.proposer) != 0 || p.now.Before(p.leader.refusesWritersUntil) {
+	if p.maintainer.GetPausedEpoch(p.now, p.leader.proposer) != 0 || p.now.Before(p.leader.refusesWritersUntil) || !p.leader.proposer.AdmitUnkeyedWrite() {
 		p.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again.
 		return
 	}
