@@ -31,7 +31,7 @@ type delayedWrite struct {
 }
 
 func (r *route) canStoreDecline() bool {
-	return r.class == write || r.class == bulkWrite && r.finish != nil
+	return r.class == write || r.isBatch
 }
 
 // needsProbe does not use the Loop's time, which can predate a pause.

@@ -115,7 +115,8 @@ func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed b
 			e.connection.hasShed = true
 		}
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
-		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingBatchWork)
+		// An availability lookup has the priority admission.Read, whose credits depend on the names in its body.
+		isShed = e.route.isBatch && backend.IsShedding(e.worker.index, admission.Batch, 0, precedingBatchWork)
 	case e.route.class == bulkWrite:
 		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingBatchWork) ||
 			e.contentLength > largeRequestBytes && time.Since(e.server.startedAt) < time.Duration(e.server.bulkShedUntil.Load())

@@ -14,7 +14,7 @@ import (
 // isOrdinaryBatch reports whether the request is expected to have the priority admission.Batch. Shoppers must not wait
 // behind larger ones.
 func (r *pendingRequest) isOrdinaryBatch() bool {
-	return r.route.class == bulkWrite && r.route.finish != nil && r.contentLength <= int64(admission.MaxBatchWork)
+	return r.route.isBatch && r.contentLength <= int64(admission.MaxBatchWork)
 }
 
 // isFlooded reports whether the next batch can be neither decoded nor refused.

@@ -10,6 +10,8 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func (f *fixture) countWaitingBatches() (count int) {
@@ -99,4 +101,14 @@ func TestRefusalThrottleKeepsSomeConnectionsCurrent(t *testing.T) {
 	if slices.Max(readCounts) < 90 || slices.Min(readCounts) > 5 {
 		t.Errorf("the connections had %v of 100 reads, expected nearly all or none each", readCounts)
 	}
+}
+
+func TestAvailabilityLookupNeitherWaitsNorIsShedWithBatches(t *testing.T) {
+	f := newFixture(t, func(layout.GroupID, *schema.Request) schema.Response {
+		return schema.Response{Body: new(schema.PageBuilder).Finish(nil, false)}
+	})
+	f.backend.isFlooded.Store(true)
+	f.send("POST /v1/lookups/availability", `{"names":["tent"]}`).expectResponse(200)
+	f.backend.isOverloaded.Store(true)
+	f.send("POST /v1/lookups/availability", `{"names":["tent"]}`).expectResponse(200)
 }

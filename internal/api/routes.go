@@ -113,6 +113,7 @@ type route struct {
 	queryNames   []string
 	isCheckout   bool
 	isHold       bool
+	isBatch      bool
 	metrics      *metrics.Operation
 	// backgroundCount counts the requests that run in goroutines.
 	backgroundCount atomic.Int64
@@ -120,6 +121,7 @@ type route struct {
 
 func (s *Server) newRoute(e endpoint) *route {
 	r := &route{endpoint: e, isCheckout: e.operation == "checkout", isHold: e.operation == "hold", metrics: s.metrics.AddOperation(e.operation)}
+	r.isBatch = e.operation == "checkout_batch"
 	target, query, _ := strings.Cut(e.pattern, "?")
 	r.method, r.path, _ = strings.Cut(target, " ")
 	r.segments = strings.Split(r.path, "/")[1:]

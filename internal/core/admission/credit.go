@@ -64,9 +64,15 @@ func (c *Credit) IsExhausted(precedingWork Work) bool {
 
 // IsFlooded reports whether a request that follows precedingWork should wait before it is decoded. A node decodes
 // many times faster than it commits, and would otherwise starve the requests whose completions show the overload.
-func (c *Credit) IsFlooded(precedingWork Work) bool {
-	return c.pendingWork+precedingWork >= minFloodWork && precedingWork >= c.intakeWork
+func (c *Credit) IsFlooded(precedingWork Work) bool { return c.IsFloodedWithout(0, precedingWork) }
+
+// IsFloodedWithout is IsFlooded if excludedWork, a part of the pending work, does not wait for capacity.
+func (c *Credit) IsFloodedWithout(excludedWork, precedingWork Work) bool {
+	return c.pendingWork-excludedWork+precedingWork >= minFloodWork && precedingWork >= c.intakeWork
 }
+
+// GetPendingWork returns the work that has been taken and not returned.
+func (c *Credit) GetPendingWork() Work { return c.pendingWork }
 
 // ShedRequest is the gateway's verdict on a request.
 func (c *Credit) ShedRequest(now time.Time) bool {

@@ -19,7 +19,8 @@ func (g *Gateway) IsShedding(priority admission.Priority, group layout.GroupID, 
 
 // IsFlooded reports whether a batch that follows precedingWork should wait before it is decoded.
 func (g *Gateway) IsFlooded(precedingWork admission.Work) bool {
-	return g.getCredit(admission.Batch, 0).IsFlooded(precedingWork)
+	credit := g.getCredit(admission.Batch, 0)
+	return credit.IsFlooded(precedingWork) && credit.IsFloodedWithout(g.sumOutageBatchWork(), precedingWork)
 }
 
 // CountPending returns the number of unanswered calls. Any goroutine may call it.

@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -18,6 +19,10 @@ const (
 	outageProbeInterval = outageMemory - DefaultTimeout - time.Second
 	// groupProbeInterval lets two probes end before a stall becomes an outage.
 	groupProbeInterval = time.Second
+	// maxOutageBatchWork bounds the batch items that wait for groups in an outage, which IsFlooded does not count.
+	maxOutageBatchWork admission.Work = 4 << 20
+	// maxOutageListWork is about 40 default pages. Each holds one of its endpoint's goroutines and 100 KiB in the HTTP layer.
+	maxOutageListWork admission.Work = 64 << 10
 )
 
 // stall is the last period in which calls of a flow waited in vain, while no answer came late. They waited for an
@@ -91,6 +96,49 @@ func (g *Gateway) isStalled(p *pendingCall) bool {
 func (g *Gateway) hasOutage(p *pendingCall) bool {
 	s := &g.getFlow(p).stall
 	return s.end-s.start >= admission.MaxStallDuration && g.isStalled(p)
+}
+
+// sumOutageBatchWork returns the pending work of the batch items whose groups have an outage.
+func (g *Gateway) sumOutageBatchWork() (work admission.Work) {
+	item := pendingCall{priority: admission.Batch}
+	for id, group := range g.groups {
+		item.group = layout.GroupID(id)
+		if pendingWork := group.flows[admission.Batch].credit.GetPendingWork(); pendingWork > 0 && g.hasOutage(&item) {
+			work += pendingWork
+		}
+	}
+	return work
+}
+
+// isOutageBatchWorkFull reports whether new batch items for groups in an outage must be refused.
+func (g *Gateway) isOutageBatchWorkFull() bool {
+	return g.getCredit(admission.Batch, 0).GetPendingWork() >= maxOutageBatchWork && g.sumOutageBatchWork() >= maxOutageBatchWork
+}
+
+// isExcessList reports whether a sweep must end p, because too many older lists wait for silent groups. It adds p to their
+// listWork. The oldest list of each flow stays, so that even a distant group can end its silence.
+func (g *Gateway) isExcessList(p *pendingCall, listWork *admission.Work) bool {
+	if operation := p.getOperation(); operation != schema.ListOrders && operation != schema.ListCharges {
+		return false
+	}
+	if !g.hasOutage(p) || !g.isSilent(g.groups[p.group]) || p.submission.origin != nil {
+		return false
+	}
+	*listWork += p.work
+	f := g.getFlow(p)
+	isOldest := f.listSweptAt != g.now
+	f.listSweptAt = g.now
+	return !isOldest && *listWork > maxOutageListWork && g.now-p.startedAt >= outageItemTimeout
+}
+
+// isSilent tells a failed group from one at which some reads wait for a row.
+func (g *Gateway) isSilent(group *groupState) bool {
+	for priority := range group.flows {
+		if g.now-group.flows[priority].answeredAt < admission.MaxStallDuration {
+			return false
+		}
+	}
+	return true
 }
 
 // reportsOutage tells whether a response is from an order leader that cannot reach a participant. Such a leader can shed a

@@ -38,6 +38,8 @@ type twoGroupModel struct {
 	lastStalledCaller rpc.Caller
 	// probeResponse, unless it is nil, answers each schema.Ping, also while isStalled.
 	probeResponse *schema.Response
+	// suspendsCalls means that the unanswered calls wait for a row, outside the leader's window.
+	suspendsCalls bool
 }
 
 func newTwoGroupModel() *twoGroupModel {
@@ -65,6 +67,9 @@ func newTwoGroupModel() *twoGroupModel {
 			} else if i == healthyGroup || !m.isStalled {
 				m.responders[i].RespondCode(request.Caller, schema.OK)
 			} else {
+				if m.suspendsCalls {
+					request.Caller.Suspend()
+				}
 				m.lastStalledCaller = request.Caller
 			}
 		})
@@ -332,6 +337,83 @@ func TestDistantGroupCommitsBatchItemsRightAfterOutage(t *testing.T) {
 	for i, batch := range batches {
 		if code := batch.Calls[1].Response.Code; code != schema.OK {
 			t.Errorf("the distant item of batch %d after the outage has the code %v", i, code)
+		}
+	}
+}
+
+func TestBatchesOfGroupInOutageNeitherFloodNorExhaustSharedCredit(t *testing.T) {
+	const stepDuration = 10 * time.Millisecond
+	m := newTwoGroupModel()
+	checkout := schema.Request{Operation: schema.Checkout, Key: make([]byte, 1000)} // 10 MB/s would exhaust the credit within 5 s.
+	for elapsed := time.Duration(0); elapsed < 12*time.Second; elapsed += stepDuration {
+		isFlooded := m.gateway.IsFlooded(0)
+		if elapsed == time.Second && !isFlooded || elapsed > admission.MaxStallDuration+100*time.Millisecond && isFlooded {
+			t.Fatalf("IsFlooded is %t after %v", isFlooded, elapsed)
+		}
+		if !isFlooded {
+			stalled := m.submit(checkout, slices.Repeat([]layout.GroupID{stalledGroup}, 100)...)
+			if elapsed < admission.MaxStallDuration && stalled.remainingCount == 0 {
+				t.Fatalf("a stall of %v refused a batch", elapsed)
+			}
+		}
+		healthy := m.submit(emptyCheckout, healthyGroup, healthyGroup)
+		m.run(stepDuration)
+		if code := healthy.Calls[0].Response.Code; code != schema.OK {
+			t.Fatalf("after %v the healthy group's batch has the code %v", elapsed, code)
+		}
+		if work := m.gateway.getCredit(admission.Batch, 0).GetPendingWork(); work > maxOutageBatchWork+admission.MaxBatchWork {
+			t.Fatalf("after %v the pending work is %d", elapsed, work)
+		}
+	}
+}
+
+// sendLists sends one of a customer's lists to stalledGroup every 5 ms.
+func (m *twoGroupModel) sendLists(count int) (lists []*Submission) {
+	for range count {
+		lists = append(lists, m.submit(schema.Request{Operation: schema.ListOrders, Owner: []byte("ann"), Limit: schema.DefaultPageSize}, stalledGroup))
+		m.run(5 * time.Millisecond)
+	}
+	return lists
+}
+
+func TestFewListsWaitForSilentGroup(t *testing.T) {
+	m := newTwoGroupModel()
+	m.stalledGroupDelay = time.Hour
+	if m.sendLists(480); m.gateway.CountPending() != 480 {
+		t.Fatalf("%d of 480 lists are pending after a stall of 2.4 s", m.gateway.CountPending())
+	}
+	for step := range 50 {
+		if m.sendLists(40); m.gateway.CountPending() > 100 {
+			t.Fatalf("%d lists are pending in step %d of the outage, expected at most 100", m.gateway.CountPending(), step)
+		}
+	}
+}
+
+func TestListsKeepWaitingAtGroupThatAnswersOtherCalls(t *testing.T) {
+	m := newTwoGroupModel()
+	m.probeResponse, m.suspendsCalls = &schema.Response{}, true
+	var lists []*Submission
+	for range 9 {
+		m.submit(schema.Request{Operation: schema.Ping}, stalledGroup)
+		lists = append(lists, m.sendLists(8)...)
+		m.run(450 * time.Millisecond)
+	}
+	if pendingCount := m.gateway.CountPending(); pendingCount != int64(len(lists)) {
+		t.Errorf("%d of %d lists are pending", pendingCount, len(lists))
+	}
+}
+
+func TestListsOfDistantGroupSucceedAfterOutage(t *testing.T) {
+	m := newTwoGroupModel()
+	m.stalledGroupDelay = 350 * time.Millisecond
+	m.sendLists(2000)
+	m.isStalled = false
+	m.sendLists(200)
+	lists := m.sendLists(200)
+	m.run(time.Second)
+	for i, list := range lists {
+		if code := list.Calls[0].Response.Code; code != schema.OK {
+			t.Fatalf("list %d after the outage has the code %v", i, code)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type flow struct {
 	roundTrip rtt.Estimator
 	stall     stall
 	// answeredSentAt is when the newest call was sent that was answered in order.
-	answeredSentAt, sampledAt, sweptAt instant
+	answeredSentAt, sampledAt, sweptAt, listSweptAt instant
 	// lastCheckedStart is the latest start of a call with livenessCheckedAt. Earlier calls have left the leader's queue.
 	lastCheckedStart instant
 	// isLeaderSilent means that the leader's node answers no flow. The last such silence ended at resumedAt.
@@ -121,7 +121,7 @@ func (g *Gateway) isHeldByLeader(p *pendingCall) bool {
 
 // sweepCalls reads only the queue for a call that keeps waiting.
 func (g *Gateway) sweepCalls() {
-	probeCount := 0
+	probeCount, outageListWork := 0, admission.Work(0)
 	for id, p := range g.listPending() {
 		if g.now-p.startedAt < refusalDelay { // Nothing is due sooner, and under load most calls are younger.
 			return
@@ -131,7 +131,7 @@ func (g *Gateway) sweepCalls() {
 		}
 		g.observeWait(p)
 		switch {
-		case (g.now > p.deadline || p.hasShortTimeout || g.getCancellationHint(id).Load()) && g.checkAbandoned(p):
+		case (g.now > p.deadline || p.hasShortTimeout || g.getCancellationHint(id).Load()) && g.checkAbandoned(p), g.isExcessList(p, &outageListWork):
 			g.abandonCall(id, p)
 		case !g.isOverdue(p):
 		case g.isLost(p):

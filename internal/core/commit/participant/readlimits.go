@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -21,6 +24,25 @@ const (
 
 func (p *Participant) isWaitListFull(list *escrow.WaitList) bool {
 	return list.CountCallbacks() >= maxRowReadCount || list.CountCallbacks() >= minRowReadCount && p.prepares.waitingReadCount >= maxWaitingReadCount
+}
+
+// getInDoubtAge returns a lower bound of the age of the oldest undecided prepare.
+func (p *Participant) getInDoubtAge() time.Duration {
+	if heldSince := p.prepares.all.GetHeldSince(); !heldSince.IsZero() {
+		return p.now.Sub(heldSince)
+	}
+	return 0
+}
+
+// admitBulkWait takes a bulk read that is about to wait for reservations, and returns false after it has refused the read.
+// While decisions are timely the read keeps its admission, which paces the work that follows the wait.
+func (p *Participant) admitBulkWait(caller *rpc.Caller) bool {
+	age := p.getInDoubtAge()
+	if age < commit.MinStallTimeout || p.prepares.waitingReadCount < maxWaitingReadCount && caller.Suspend() || age < admission.MaxStallDuration {
+		return true
+	}
+	p.responder.RespondCode(*caller, schema.Throttled)
+	return false
 }
 
 func (p *Participant) waitFor(list *escrow.WaitList, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {

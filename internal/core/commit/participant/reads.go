@@ -1,9 +1,12 @@
 package participant
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -79,16 +82,23 @@ func (p *Participant) serveList(caller rpc.Caller, request *schema.Request) {
 				return p.payments.NewChargeView(reader).ListCharges(request)
 			})
 		}
-		if len(request.Owner) > 0 {
+		switch {
+		case len(request.Owner) == 0:
+			p.waitForAllRows(&caller, respondWithPage)
+		case request.Limit <= schema.DefaultPageSize:
 			p.waitForRow(caller, request.Owner, respondWithPage)
-		} else {
-			p.waitForAllRows(caller, respondWithPage)
+		default:
+			p.waitForRows(&caller, [][]byte{request.Owner}, respondWithPage)
 		}
 	case schema.ListRows:
-		if !p.traits.HasCatalog { // A reservation can create a row.
-			p.waitForAllRows(caller, func() { p.listRows(caller, request) })
-		} else {
-			p.listRows(caller, request)
+		respondWithPage := func() { p.listRows(caller, request) }
+		switch {
+		case p.traits.HasCatalog:
+			respondWithPage()
+		case len(request.Names) > 0:
+			p.waitForRows(&caller, request.Names, respondWithPage)
+		default: // A reservation can create a row.
+			p.waitForAllRows(&caller, respondWithPage)
 		}
 	default:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
@@ -177,11 +187,41 @@ func (p *Participant) waitForRow(caller rpc.Caller, name []byte, callback func()
 	}
 }
 
-func (p *Participant) waitForAllRows(caller rpc.Caller, callback func()) {
-	if p.prepares.all.CountReservations() > 0 {
-		p.waitFor(&p.prepares.all, &schema.Row{}, false, p.refuseIfCancelled(caller, callback))
-	} else {
+// waitForRows is waitForRow for a bulk read of several rows. It can suspend caller, so callback must not have a copy of it.
+func (p *Participant) waitForRows(caller *rpc.Caller, names [][]byte, callback func()) {
+	var rows []*escrow.Row
+	for _, name := range names {
+		if row := p.findRow(name); row != nil {
+			rows = append(rows, row)
+		}
+	}
+	if len(rows) == 0 {
 		callback()
+		return
+	}
+	if !p.admitBulkWait(caller) {
+		return
+	}
+	remainingCount, isCancelled := len(rows), false
+	finishRow := func(row *schema.Row, _ bool) {
+		remainingCount, isCancelled = remainingCount-1, isCancelled || row == nil
+		if remainingCount == 0 && isCancelled {
+			p.responder.RespondCode(*caller, schema.NotLeader)
+		} else if remainingCount == 0 {
+			callback()
+		}
+	}
+	for _, row := range rows {
+		p.waitFor(&row.WaitList, &row.Row, row.Exists, finishRow)
+	}
+}
+
+// waitForAllRows is waitForRows for the whole group.
+func (p *Participant) waitForAllRows(caller *rpc.Caller, callback func()) {
+	if p.prepares.all.CountReservations() == 0 {
+		callback()
+	} else if p.admitBulkWait(caller) {
+		p.waitFor(&p.prepares.all, &schema.Row{}, false, p.refuseIfCancelled(*caller, callback))
 	}
 }
 
@@ -214,6 +254,13 @@ func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
 
 // rereadSKUs replaces each item of page by the result of readRow, and then responds with it.
 func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
+	isReserved := func(item []byte) bool {
+		row, _ := schema.DecodeRow(item)
+		return p.findRow(row.Name) != nil
+	}
+	if p.getInDoubtAge() >= commit.MinStallTimeout && slices.ContainsFunc(page.Items, isReserved) && !p.admitBulkWait(&caller) {
+		return
+	}
 	remainingCount, code, unwitnessedIndex := len(page.Items)+1, schema.OK, uint64(0)
 	finishRow := func() {
 		remainingCount--

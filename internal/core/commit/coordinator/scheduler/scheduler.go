@@ -135,13 +135,13 @@ func (s *Scheduler) findUnreachable(now time.Time, t *Transaction) *twophase.Str
 	return nil
 }
 
-// park makes room for other requests only if they can finish, which all need a payment group for.
-// Otherwise they stay in the admission queue, where they expire or are shed.
+// park makes room for other requests only if they can finish, which all writes need a payment group for.
+// Otherwise they stay in the admission queue, where they expire or are shed. A creation shares its lane with lists and the feed.
 //
 // If too many wait already, t would block the requests for other groups, so it is shed instead. A checkout waits out a stall first.
 func (s *Scheduler) park(now time.Time, t *Transaction, unreachable *twophase.Stream) {
 	silence := unreachable.GetSilence(now)
-	mayOthersFinish := s.attempts.FindUnreachablePayment(now) == nil && (s.hasAlternative(unreachable) || silence >= admission.ClientTimeout)
+	mayOthersFinish := t.isCreation() || s.attempts.FindUnreachablePayment(now) == nil && (s.hasAlternative(unreachable) || silence >= admission.ClientTimeout)
 	if mayOthersFinish && !t.ReleaseAdmission() && (t.isReturn() || silence >= admission.MaxStallDuration) {
 		t.state = Decided
 		s.host.ShedTransaction(t)

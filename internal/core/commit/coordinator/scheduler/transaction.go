@@ -137,6 +137,10 @@ func (t *Transaction) MarkDecided() { t.state = Decided }
 // Reopen undoes MarkDecided for a transaction whose attempt is about to abort.
 func (t *Transaction) Reopen() { t.state = Running }
 
+func (t *Transaction) isCreation() bool {
+	return t.Plan.Spec.Operation == schema.CreateAccounts
+}
+
 // ReleaseAdmission makes room for other requests while t waits for something other than capacity, and reports whether it could.
 func (t *Transaction) ReleaseAdmission() bool { return t.waiters[0].Caller.Suspend() }
 

@@ -1,0 +1,31 @@
+# Requests that waited for a failed set filled capacity that healthy ones share
+
+**Found by** an independent tester, a model, in [the fourth test](../../experiments/testing/fourth-test-core.md). The previous release has all four parts.
+
+| Part | Symptom | Cause | Fix |
+|---|---|---|---|
+| Batches | With 4,000 batched checkouts/s for the failed set, 133 of 150 availability lookups and healthy batches waited over 1 s. | `IsFlooded` counted the items of groups in an outage. A lookup counted as a batch, because it has the same class and a `finish`. | `IsFlooded` omits those items. Since nothing else then bounded them, a gateway refuses them beyond 4 MiB. Only `route.isBatch` waits, is shed or is probed as a batch. |
+| Lists | At 300 lists/s for the failed set, 42 of 150 healthy lists got 429. | Each kept one of the endpoint's 1,024 goroutines and 100 KiB for 5 s. | The sweep ends the lists beyond 64 KiB of work that have waited 200 ms for silent groups. |
+| Lookups | A lookup of another account got 503. Beside one repeated lookup of SKUs in doubt, 12 of 30 others got 429. | A lookup by name waited for all rows, and no waiting bulk read left its lane's window. | It waits for its own rows, as a read of one account does. `admitBulkWait` suspends the read. |
+| Creations | Four repeated creations of accounts in a payment outage gave 28 of 39 feed pages 429. | `park` kept the admission, since no other write could finish. The bulk lane also has reads. | A creation always releases it. |
+
+## Options that were rejected, all from reasoning
+
+- **Omitting a group's items before 2.5 s.** A starved leader is silent too, and decoding more would worsen its overload.
+- **A share of the goroutines per group.** It lowers the limit of a healthy cluster with one group, and memory runs out first for large pages.
+- **Keeping the newest lists.** A group farther away than 200 ms could then never end its silence. The oldest of each flow stays instead.
+- **`hasOutage` alone for lists.** Reads never mark a group as available, so one row in doubt would have ended the lists of a healthy payment group.
+- **Suspending every bulk read that waits.** Under load nearly all do, and the window would no longer pace the work that follows the wait.
+
+## Tests
+
+These fail without the fix: `TestBatchesOfGroupInOutageNeitherFloodNorExhaustSharedCredit`, `TestAvailabilityLookupNeitherWaitsNorIsShedWithBatches`, `TestFewListsWaitForSilentGroup`,
+`TestLookupOfAccountsWaitsOnlyForItsOwnRows`, `TestBulkReadsOfRowInDoubtDelayNoOtherLookup` and `TestCreationsInPaymentOutageDelayNoFeedPage`.
+`TestListsKeepWaitingAtGroupThatAnswersOtherCalls` and `TestListsOfDistantGroupSucceedAfterOutage` cover the limits of the rule for lists. The tester's four scripts pass on real processes.
+
+## Cost and limits
+
+- No format changes. After 2.5 s of an outage, requests beyond the new bounds are refused instead of waiting for its end.
+- In the first 2.5 s, healthy batches can still wait behind 1 MiB of items for the failed group, and over 400 lists/s for it fill their endpoint.
+- Bulk reads that began to wait in the first 500 ms keep their lane until its window rotates. While the 4 MiB are full, one that meets any reserved row gets 429.
+- From reading: each page of the feed still keeps its reservation while it waits for a failed group. Ending that wait sooner would not help, because its consumer asks again at once.
