@@ -107,7 +107,7 @@ func FinalizeUpgrade(t *layout.Topology, reports Reports) error {
 	}
 	switch {
 	case outdated != nil:
-		return fmt.Errorf("%s %w that supports cluster version %d", strings.Join(outdated, ", "), errOutdatedBinary, target)
+		return fmt.Errorf("%s must be upgraded to a binary that supports cluster version %d", strings.Join(outdated, ", "), target)
 	case silent != nil:
 		return fmt.Errorf("%w from %s; start or replace each member first", ErrNoReport, strings.Join(silent, ", "))
 	}

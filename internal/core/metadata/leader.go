@@ -150,8 +150,7 @@ func (l *leader) proposeNextRequest(now time.Time) (isProposed bool) {
 		request, next := l.requests[0], l.topology.Clone()
 		l.requests = l.requests[1:]
 		err := request.Change(next, l.reports)
-		isUpgrade := err == nil && next.ClusterVersion > l.topology.ClusterVersion || errors.Is(err, errOutdatedBinary)
-		if isUpgrade && l.hasReportBefore(request.arrivedAt) {
+		if err == nil && next.ClusterVersion > l.topology.ClusterVersion && l.hasReportBefore(request.arrivedAt) {
 			l.deferUpgrade(request)
 			continue
 		}

@@ -1,21 +1,17 @@
 package metadata
 
 import (
-	"errors"
 	"fmt"
 	"time"
 )
 
 // A new cluster version locks out every earlier binary, and a report outlives its process by seconds. So a request raises the
-// version, or is refused for a node's binary, only when all reports are from after its arrival.
+// version only when all reports are from after its arrival.
 
 // freshReportTicks exceeds the time in which each running node's report is replaced by one from after a request.
 const freshReportTicks = 4
 
-var (
-	errStaleReports   = fmt.Errorf("%w from each node since the request to raise the cluster version", ErrNoReport)
-	errOutdatedBinary = errors.New("must be upgraded to a binary")
-)
+var errStaleReports = fmt.Errorf("%w from each node since the request to raise the cluster version", ErrNoReport)
 
 // receipt describes the arrival of a node's latest report.
 type receipt struct {

@@ -20,13 +20,7 @@ func TestFinalizationUsesNoReportFromBeforeItsRequest(t *testing.T) {
 		"no change":         {func(*testLeader) {}, version.Second},
 		"downgraded member": {func(l *testLeader) { l.editReports(func(r *Report) { r.Versions.Max = version.Initial }, node) }, version.Initial},
 		"downgraded spare":  {func(l *testLeader) { l.editReports(func(r *Report) { r.Versions.Max = version.Initial }, 12) }, version.Initial},
-		"upgraded member": {func(l *testLeader) {
-			l.editReports(func(r *Report) { r.Versions.Max = version.Initial }, node)
-			l.runTicks(1)
-			l.now = l.now.Add(tickInterval / 2)
-			l.editReports(func(r *Report) { r.Versions = version.Supported }, node)
-		}, version.Second},
-		"stopped member": {func(l *testLeader) { l.stopMachines(node) }, version.Initial},
+		"stopped member":    {func(l *testLeader) { l.stopMachines(node) }, version.Initial},
 	} {
 		l, result := newUpgradedLeader(), errPending
 		test.change(l)

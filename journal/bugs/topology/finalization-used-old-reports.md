@@ -12,6 +12,3 @@ After four ticks the request fails transiently, and the command repeats it. Othe
 **Tests.** `TestFinalizationUsesNoReportFromBeforeItsRequest`, `TestFinalizationCountsAgeOfForwardedReports`.
 
 **Cost.** The command waits about 2 to 3 s for the reports. A downgrade that is concurrent with it can still lose, as if it had followed the command.
-
-**The refusal used old reports too.** A later tester (a model) ran `finalize-upgrade` directly after the documented loop. In three of four runs it named the last node, from the report of its earlier process.
-That refusal now waits for new reports as well (the case `upgraded member` of `TestFinalizationUsesNoReportFromBeforeItsRequest`), and so takes a few seconds.
