@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -112,25 +113,30 @@ func (l *ledger) reserveCaptures(events []client.Event) error {
 	return errors.Join(err, l.captureLog.Sync())
 }
 
-// reserveRefund returns the amounts of the capture's refunds by EventID. That of event never changes, and is at most what
-// the others have left of the capture.
+// reserveRefund returns this ledger's refunds of the capture, by EventID. The amount for event never changes, and is at most what
+// the refunds of all ledgers have left of the capture.
 func (l *ledger) reserveRefund(event client.Event, captured capture) (map[string]int64, error) {
-	amounts := map[string]int64{}
-	err := l.loadRecords(captured.OrderID, amounts)
-	if _, isReserved := amounts[event.EventID]; isReserved || err != nil {
-		return amounts, err
+	own, all := map[string]int64{}, map[string]int64{}
+	err := errors.Join(loadRecords(captured.OrderID, own, l.directory), loadRecords(captured.OrderID, all, l.otherDirectories...))
+	if _, isReserved := own[event.EventID]; isReserved || err != nil {
+		return own, err
 	}
-	remainder := captured.Amount
-	for _, amount := range amounts {
-		remainder -= amount
+	maps.Copy(all, own)
+	amount, isReserved := all[event.EventID]
+	if !isReserved {
+		remainder := captured.Amount
+		for _, amount := range all {
+			remainder -= amount
+		}
+		amount = max(min(event.Refund.Amount, remainder), 0)
 	}
-	amounts[event.EventID] = max(min(event.Refund.Amount, remainder), 0)
-	return amounts, l.saveRecord(captured.OrderID, amounts)
+	own[event.EventID] = amount
+	return own, l.saveRecord(captured.OrderID, own)
 }
 
-// loadRecords adds the records with name, of all ledgers, to amounts.
-func (l *ledger) loadRecords(name string, amounts map[string]int64) error {
-	for _, directory := range append([]string{l.directory}, l.otherDirectories...) {
+// loadRecords adds the records with name to amounts.
+func loadRecords(name string, amounts map[string]int64, directories ...string) error {
+	for _, directory := range directories {
 		content, err := os.ReadFile(filepath.Join(directory, name))
 		if err == nil {
 			err = json.Unmarshal(content, &amounts)

@@ -13,6 +13,7 @@
 //
 // To share the work among N consumers, start each with -partitions N, its own -partition and its own cursor file.
 // Keep all cursor files in one directory: each consumer also reads the ledgers beside its own, since its customers may have had another.
+// That directory stands for one account at the processor, so give the consumer of a drill another.
 package main
 
 import (

@@ -125,8 +125,8 @@ func TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne(t *testing.T) {
 		newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}))
 	output, laterErr := handleEvents(t, filepath.Join(parent, "new"+ledgerSuffix), newEvent(client.EventOrderCommitted, "second", "repeated", nil),
 		newEvent(client.EventOrderRefunded, "all", "repeated", &client.Refund{Amount: 300}))
-	if err := errors.Join(err, laterErr); err != nil || strings.Contains(output, "(key second)") || !strings.Contains(output, "refund 200 ") {
-		t.Errorf("got the output %q and the error %v, expected no second capture and a refund of 200", output, err)
+	if err := errors.Join(err, laterErr); err != nil || strings.Contains(output, "(key second)") || strings.Contains(output, "(key part)") || !strings.Contains(output, "refund 200 ") {
+		t.Errorf("got the output %q and the error %v, expected no second capture and only a refund of 200", output, err)
 	}
 }
 

@@ -18,3 +18,6 @@
 - The ledger belonged to one cursor file. Going from one consumer to two after a restore captured a repeated order again. Each consumer now also reads the ledgers beside its own (`TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne`).
   One shared ledger behind a new flag would have needed a lock and an upgrade step, and would not have been the default.
 - A refund that was reserved but never sent, and then lost by a restore, still limited the later ones, so the card was underpaid. A refund that is limited now sends the others again under their keys (`TestLimitedRefundSendsRefundThatWasOnlyReserved`).
+
+The next tester (a model) put a drill's cursor file beside the shop's, and the shop's consumer sent the drill's refund to the real card. A consumer now sends only the refunds of its own ledger.
+Another's still limit them, so a drill in that directory can make it pay too little. It cannot tell a drill from a restore: both have a new cluster ID and the same orders.
