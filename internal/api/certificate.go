@@ -66,7 +66,10 @@ func loadCertificate(config *config.Config, node config.Node, previous *settings
 	if err := loaded.checkReplacement(previous, time.Now()); err != nil || verifyErr == nil || previous == nil || previous.serverTLS == nil {
 		return loaded, err
 	}
-	// The node may lack a root that its clients have, so it refuses only a chain that lacks what the current one has.
+	// The node may lack a root that its clients have, so it refuses only a broken chain, or one that lacks what the current one has.
+	if len(chain) > 1 && !slices.ContainsFunc(chain[1:], func(issuer *x509.Certificate) bool { return chain[0].CheckSignatureFrom(issuer) == nil }) {
+		return loaded, fmt.Errorf("none of its intermediates has signed it: %w", verifyErr)
+	}
 	current := previous.serverTLS.Certificates[0]
 	hostErr, lacksHost := errors.AsType[x509.HostnameError](verifyErr)
 	if lacksHost && current.Leaf.VerifyHostname(hostErr.Host) == nil || len(chain) == 1 && len(current.Certificate) > 1 {
