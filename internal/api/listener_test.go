@@ -59,15 +59,15 @@ func (f *fixture) getBacklog() (backlog int) {
 func TestAcceptQueueIsShortOnlyWhileHandshakesAreSlow(t *testing.T) {
 	const connectionCount = 50
 	f := newFixture(t, respondWithCommit)
-	f.raiseConnectionLimit()
+	getOpenCount := f.raiseConnectionLimit()
 	f.enableTLS()
 	initialBacklog, cpuSlots := f.getBacklog(), f.server.cpuSlots.handshakes
 	cpuSlots <- struct{}{}
-	for range connectionCount {
-		f.dial()
-	}
-	for i := 0; i < connectionCount && f.getBacklog() != minBacklog; i++ {
-		<-cpuSlots // One handshake starts.
+	for i, dialCount := 0, int64(0); i < connectionCount && f.getBacklog() != minBacklog; i++ {
+		for ; dialCount < getOpenCount()+connectionCount; dialCount++ {
+			f.dial()
+		}
+		<-cpuSlots // One handshake starts, or the whole queue if this goroutine is descheduled here.
 		cpuSlots <- struct{}{}
 		time.Sleep(acceptWindow)
 	}
