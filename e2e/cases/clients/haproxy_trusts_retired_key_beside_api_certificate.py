@@ -53,7 +53,7 @@ def check_proxy(environment: Environment) -> tuple[bool, str]:
         process.send_signal(signal.SIGHUP)
     cluster.start_nodes([NAME])
     cluster.require_command("status", "--wait", "60s")
-    if "is signed by ca.key" in (refusal := cluster.run_command("haproxy").stderr):
+    if "api.checkoutdb.invalid" in (refusal := cluster.run_command("haproxy").stderr):
         return False, refusal.strip()
     port = environment.base_port + 90
     cluster.start_proxy(port)
