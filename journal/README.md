@@ -227,6 +227,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
+- [Review of the fixes of certificates, upgrades and the ledger](experiments/testing/review-of-certificate-upgrade-and-ledger-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the follow-up fixes](experiments/testing/review-of-follow-up-fixes.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
@@ -507,6 +508,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
 - [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
 - [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [Requests that waited for a failed set filled capacity that healthy ones share](bugs/overload/outage-filled-shared-capacity.md)
 - [A group's 429s during its outage shed the batches of healthy groups (U54)](bugs/overload/outage-refusals-shed-other-batches.md)
 - [Paced handshakes outlasted their stall](bugs/overload/paced-handshakes-outlasted-stall.md)
 - [Large pages paused for a link's latency, and starved small ones](bugs/overload/pages-paused-for-link-latency.md)
