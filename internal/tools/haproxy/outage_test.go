@@ -19,11 +19,14 @@ func TestCrowdedProxyRefusesWaitingRequestsOnlyWithoutMajority(t *testing.T) {
 	const connectionCount, crowdedCount, waitingAge = 40, 31, 500 * time.Millisecond
 	for name, c := range map[string]struct {
 		waitingCount, stoppedCount int
-		expectedStatus             int
+		// isFormerSet stops the nodes before any request, as if a resize had freed them long ago.
+		isFormerSet    bool
+		expectedStatus int
 	}{
-		"majority stopped":   {crowdedCount, 3, http.StatusLocked},
-		"the proxy has room": {crowdedCount - 1, 3, http.StatusOK},
-		"minority stopped":   {crowdedCount, 2, http.StatusOK},
+		"majority stopped":   {crowdedCount, 3, false, http.StatusLocked},
+		"the proxy has room": {crowdedCount - 1, 3, false, http.StatusOK},
+		"minority stopped":   {crowdedCount, 2, false, http.StatusOK},
+		"former set":         {crowdedCount, 3, true, http.StatusOK},
 	} {
 		t.Run(name, func(t *testing.T) {
 			received := make(chan struct{}, connectionCount)
@@ -43,16 +46,24 @@ func TestCrowdedProxyRefusesWaitingRequestsOnlyWithoutMajority(t *testing.T) {
 				}
 			}
 			p := startEditedProxy(t, Options{MaxConnectionCount: connectionCount}, clusterConfig, removeAttemptTimeouts)
+			stopNodes := func() {
+				for _, server := range paymentServers[:c.stoppedCount] {
+					requireNoError(t, server.Listener.Close())
+				}
+				for i := range c.stoppedCount {
+					p.WaitForOutput(fmt.Sprintf("::quorum/payment-%d is DOWN", i+1))
+					p.WaitForOutput(fmt.Sprintf("live-nodes/payment-%d is DOWN", i+1))
+				}
+			}
+			if c.isFormerSet {
+				stopNodes()
+			}
 			for range c.waitingCount {
 				sendRequest(t, p.dial(), "POST /v1/customers/unavailable/checkouts", keyHeader)
 				waitForSignal(t, received)
 			}
-			for _, server := range paymentServers[:c.stoppedCount] {
-				requireNoError(t, server.Listener.Close())
-			}
-			for i := range c.stoppedCount {
-				p.WaitForOutput(fmt.Sprintf("::quorum/payment-%d is DOWN", i+1))
-				p.WaitForOutput(fmt.Sprintf("live-nodes/payment-%d is DOWN", i+1))
+			if !c.isFormerSet {
+				stopNodes()
 			}
 			expectStatus(t, p.sendToRouter(checkoutTarget, waitingAge), c.expectedStatus)
 			expectStatus(t, p.sendToRouter(checkoutTarget, -time.Minute), http.StatusOK) // It is in its first round, however busy the machine is.

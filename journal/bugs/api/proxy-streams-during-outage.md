@@ -72,3 +72,6 @@ Each request also still takes its first 750 ms, so about 4,000/s keep it full.
 **Cost.** Two more checks per second and node. While any replica set is down, even one that a resize has retired since the file was written, a crowded proxy also refuses in another set's stall.
 
 **Tests.** `TestCrowdedProxyRefusesWaitingRequestsOnlyWithoutMajority`, `TestRefusalInOutageIsNotResent`, and `TestSilentNodeCountsForMajorityDuringStall`, which checks the file's timeouts.
+
+**A regression of the majority checks.** An independent tester (a model) shrank a cluster, removed the freed nodes, and kept the old file. It then saw a lost majority for good, and refused 510 to 563 of about 2,420 requests in a stall of 2 s.
+That evidence now counts only for 30 s after all sets last had a majority (the case `former set` of `TestCrowdedProxyRefusesWaitingRequestsOnlyWithoutMajority`).
