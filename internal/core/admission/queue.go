@@ -51,10 +51,11 @@ type lane[T any] struct {
 }
 
 type queuedItem[T any] struct {
-	request T
-	work    Work
-	owner   ownerHash
-	addedAt time.Time
+	request    T
+	work       Work
+	owner      ownerHash
+	isFeedPage bool
+	addedAt    time.Time
 }
 
 // Prefetch is a hint that a write is about to be added. encoded is its schema.Request.
@@ -81,7 +82,7 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request
 			l.shortAt = now
 		}
 		l.window.owners.add(owner)
-		l.timely.push(queuedItem[T]{request, work, owner, now})
+		l.timely.push(queuedItem[T]{request, work, owner, schema.PeekOperation(encoded) == schema.ListEvents, now})
 		l.queuedWork += work
 		l.detector.arrivedWork += work
 	}
@@ -175,12 +176,16 @@ func (q *Queue[T]) startNext(now time.Time, kind laneKind) Work {
 		l.window.owners.remove(item.owner)
 		return 0
 	}
-	ticket := Ticket{work: int32(item.work), owner: item.owner}
+	ticket := Ticket{work: int32(item.work), owner: item.owner, isFeedPage: item.isFeedPage}
 	if traits := &laneTraits[kind]; traits.hasHiddenWork {
 		ticket.hiddenWork, ticket.isEstimate = int32(max(l.window.meanHiddenWork, traits.minEstimate)), true
 	}
 	if kind == bulkLane {
-		l.pausedUntil = now.Add(getPause(item.work, q.getExcessLatency()))
+		work := item.work
+		if item.isFeedPage { // The window keeps counting its limit, which bounds the memory of the responses.
+			work = l.window.feed.estimateWork(work)
+		}
+		l.pausedUntil = now.Add(getPause(work, q.getExcessLatency()))
 	} else if excess := Work(ticket.hiddenWork) - maxRecordWork; kind == pageLane && excess > 0 {
 		// The window does not cover a page's transfer and rendering.
 		q.largePageAt, l.pausedUntil = now, now.Add(q.getPagePause(now, excess))

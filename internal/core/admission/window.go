@@ -43,6 +43,7 @@ type window struct {
 	meanHiddenWork         Work
 	recent                 recentWork
 	latency                latencyMeter
+	feed                   feedMeter
 	owners                 ownerCounts
 	isOverloaded, hasReads bool
 }
@@ -63,6 +64,7 @@ type Ticket struct {
 	startedAt uint16
 	// isEstimate means that those rows are not known yet.
 	isEstimate bool
+	isFeedPage bool
 }
 
 func (t Ticket) getTotalWork() Work { return Work(t.work + t.hiddenWork) }
@@ -92,6 +94,9 @@ func (t Ticket) Finish(responseSize int) {
 	}
 	if t.isEstimate {
 		t.SetHiddenWork(min(max(Work(responseSize)-Work(t.work), 0), maxStepWork))
+	}
+	if t.isFeedPage {
+		t.account.window.feed.addPage(Work(t.work), responseSize)
 	}
 	t.Cancel()
 	t.account.hasCompletion = true

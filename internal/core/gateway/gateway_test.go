@@ -324,7 +324,7 @@ func TestBulkWorkPausesOnlyWhileShoppersAreSlow(t *testing.T) {
 	countPages := func(shopperRate int) (pageCount int) {
 		m, isPending := newQueueModel(), false
 		m.latency = 50 * time.Millisecond
-		request := (&schema.Request{Operation: schema.ListEvents, Limit: schema.MaxPageSize}).Append(nil)
+		request := (&schema.Request{Operation: schema.ListOrders, Limit: schema.MaxPageSize}).Append(nil)
 		for range 3000 {
 			if !isPending {
 				isPending = true

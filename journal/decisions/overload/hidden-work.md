@@ -37,4 +37,4 @@ Ten nodes on six cores of a host with a load average of 45 to 150, one run each,
 
 The cost to the standard workload was not timed. These loads were not combined.
 
-**What remains.** Large checkouts share the queue of small ones, and a line with a short SKU counts only its bytes there. Bulk pages count by their `limit`.
+**What remains.** Large checkouts share the queue of small ones, and a line with a short SKU counts only its bytes there. Bulk pages count by their `limit`, except in [the feed's pause](../../bugs/overload/short-feed-pages-paused-as-full.md).
