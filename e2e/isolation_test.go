@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -29,4 +30,25 @@ func TestIsolatedNodeAnswersUnavailableAndFailsItsChecks(t *testing.T) {
 		clustertest.WaitUntil(t, "the check fails", func() error { return checkUnavailable(path) })
 	}
 	c.RequireNoError(checkUnavailable("/v1/skus/tent/availability"))
+}
+
+// Checkouts still commit through the node, since it reaches the order leaders. Its calls to the payment leaders fail.
+func TestNodeCutOffOnlyFromItsReplicaSetIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	paymentNodes := c.RequireNodes("database:payment")
+	cutNode, err := c.GetConfig().FindNode(paymentNodes[0])
+	c.RequireNoError(err)
+	c.RequireNoError(c.Partition(t.Context(), paymentNodes[:1], paymentNodes[1:]))
+	for _, path := range []string{"/readyz", "/readyz?hosted=true"} {
+		clustertest.WaitUntil(t, path+" names the cut", func() error {
+			err := c.GetOperator().Call(t.Context(), cutNode, http.MethodGet, path, nil, nil)
+			if err == nil || !strings.Contains(err.Error(), "majority of its replica set") {
+				return fmt.Errorf("%s returned the error %w", path, err)
+			}
+			return nil
+		})
+	}
+	c.RequireNoError(c.Heal(t.Context()))
+	clustertest.WaitUntil(t, "the node is ready again", func() error { return c.GetOperator().CheckReady(t.Context(), cutNode) })
 }

@@ -89,6 +89,7 @@ func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID, admiss
 func (b *fakeBackend) IsFlooded(int, admission.Work) bool             { return b.isFlooded.Load() }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
 func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }
+func (*fakeBackend) CheckQuorumContact() error                        { return nil }
 func (*fakeBackend) CheckVoting() error                               { return nil }
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }
 func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }

@@ -124,11 +124,19 @@ func (e *exchange) handleReady() {
 	if isHostedOnly {
 		probe = e.server.backend.ProbeHostedReadiness
 	}
-	err := probe().Check()
+	err := e.server.checkReadiness(probe())
 	if err == nil && isVotingRequired {
 		err = e.server.backend.CheckVoting()
 	}
 	e.reportResult(err, render.Outcome(schema.Unavailable))
+}
+
+// checkReadiness also covers the node's own path to the groups that it hosts, which a probe of the order leaders bypasses.
+func (s *Server) checkReadiness(readiness control.Readiness) error {
+	if err := readiness.Check(); err != nil {
+		return err
+	}
+	return s.backend.CheckQuorumContact()
 }
 
 func (e *exchange) handleRecoverQuorum() {
@@ -191,7 +199,7 @@ func (e *exchange) handleMetrics() {
 	s.metrics.WriteRequests(output)
 	metrics.WriteStatus(output, &status)
 	metrics.WriteLayout(output, s.getLayout(), &status)
-	metrics.WriteReadiness(output, s.backend.ProbeReadiness().Check() == nil)
+	metrics.WriteReadiness(output, s.checkReadiness(s.backend.ProbeReadiness()) == nil)
 	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
 	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors or buffer memory.", s.listener.refusedCount.Load())

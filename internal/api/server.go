@@ -53,6 +53,8 @@ type Backend interface {
 	ProbeReadiness() control.Readiness
 	// ProbeHostedReadiness does that only for the order groups that the node's own replicas serve.
 	ProbeHostedReadiness() control.Readiness
+	// CheckQuorumContact returns an error while the node is cut off from the majority of its replica set.
+	CheckQuorumContact() error
 	// CheckVoting returns nil if all replicas vote and have caught up. It blocks for up to two seconds.
 	CheckVoting() error
 	GetFaults() control.Faults

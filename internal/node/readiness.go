@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,15 @@ func (n *node) ProbeReadiness() control.Readiness {
 // ProbeHostedReadiness implements api.Backend.
 func (n *node) ProbeHostedReadiness() control.Readiness {
 	return n.probeGroups(&n.readiness.hosted, func(l *layout.Layout) []gateway.Call { return buildHostedProbeCalls(l, n.self.ID) })
+}
+
+// CheckQuorumContact implements api.Backend. A node without an active group is as good an endpoint as a gateway node.
+func (n *node) CheckQuorumContact() error {
+	isActive := func(group *layout.Group) bool { return group.State == layout.ActiveGroup }
+	if n.router.isIsolated.Load() && slices.ContainsFunc(n.getConfig().Layout.ListHostedGroups(n.self.ID), isActive) {
+		return errors.New("the node has no contact with the majority of its replica set")
+	}
+	return nil
 }
 
 func (n *node) probeGroups(cache *probeCache, buildCalls func(*layout.Layout) []gateway.Call) control.Readiness {

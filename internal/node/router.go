@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -22,6 +23,8 @@ type router struct {
 	clientLoops []*eventloop.Loop
 	transport   *transport.Transport
 	peerFilter  peerFilter
+	// isIsolated follows the message.IsolationChanged events of the gateways.
+	isIsolated atomic.Bool
 
 	// remote has the messages for other nodes, which the primary Loop moves to sending.
 	remoteMutex     sync.Mutex
@@ -123,6 +126,9 @@ func (r *router) deliver(messages []message.Message) {
 
 func (r *router) deliverMessage(m message.Message) {
 	if m.To.Port == message.GatewayPort && isForAllGateways(m) {
+		if event, isIsolation := m.Event.(message.IsolationChanged); isIsolation {
+			r.isIsolated.Store(event.IsIsolated)
+		}
 		for index := range r.clientLoops {
 			r.getGatewayDriver(index).enqueue(m)
 		}

@@ -157,6 +157,7 @@ func (*startup) IsFlooded(int, admission.Work) bool { return false }
 func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return false
 }
+func (*startup) CheckQuorumContact() error            { return errStarting }
 func (*startup) CheckVoting() error                   { return errStarting }
 func (*startup) GetFaults() control.Faults            { return control.Faults{} }
 func (*startup) SetFaults(control.Faults) error       { return errStarting }
