@@ -239,6 +239,9 @@ func (g *raftGroup) handleFailedMember(node layout.NodeID) {
 
 func (g *raftGroup) tickElection() {
 	e, status := &g.election, g.node.BasicStatus()
+	if status.RaftState == raft.StateLeader && status.LeadTransferee != raft.None {
+		g.prolongHandover()
+	}
 	if !g.set.Clock.HasTicked {
 		if status.RaftState == raft.StateLeader { // Heartbeats keep their interval. Raft accepts MsgBeat only from a local thread.
 			g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})

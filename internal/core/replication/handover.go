@@ -47,10 +47,22 @@ func (p *Proposer) AdmitUnkeyedWrite() bool {
 	return !p.replica.isTransferPosted.Load()
 }
 
-// prepareTransfer is called at each tick until it reports that the transfer may start.
-func (g *raftGroup) prepareTransfer() (isPrepared bool) {
+func (g *raftGroup) announceTransfer() {
+	g.transfer.announcementTick = g.host.tickCount
 	g.replica.isTransferPosted.Store(true)
 	g.postToReplica(TransferPending{g.host.tickCount})
+}
+
+// prolongHandover is called at each tick of a running transfer, which on slow links outlasts MaxHandoverDelay.
+func (g *raftGroup) prolongHandover() {
+	if g.host.tickCount-g.transfer.announcementTick >= maxPreparedTicks {
+		g.announceTransfer()
+	}
+}
+
+// prepareTransfer is called at each tick until it reports that the transfer may start.
+func (g *raftGroup) prepareTransfer() (isPrepared bool) {
+	g.announceTransfer()
 	t := &g.transfer
 	if g.set.Clock.TickCount-t.lastHandoverTick >= int(MaxHandoverDelay/TickInterval) { // The replica has accepted writes again.
 		t.handoverTicks = 0

@@ -36,6 +36,8 @@ type transfer struct {
 	voluntaryTerm uint64
 	// handoverTicks is for how long prepareTransfer has delayed the next transfer, until lastHandoverTick of the set's Clock.
 	handoverTicks, lastHandoverTick int
+	// announcementTick is the Host's tick of the last TransferPending.
+	announcementTick int
 }
 
 // selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.

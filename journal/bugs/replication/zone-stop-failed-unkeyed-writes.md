@@ -67,3 +67,6 @@ Two of 14 runs beside busy loops failed 5 patches and 1, without a failover of t
 - **Wrong guess:** that the simulator can show it. Its steps are atomic, and a write in a blocked replica's mailbox failed in none of 180 transfers back.
 - **Test:** `TestTransferWaitsForWriteThatIsAdmittedBeforeFlush` covers the two flags, but not the participant's call.
 - **Cost:** two atomic operations per patch or creation of SKUs.
+
+**A transfer that outlasted the refusal.** An independent tester (a model) delayed each peer message by 60 to 100 ms, and 2 to 9% of the patches around planned stops got 503. The leader refused such writes for 200 ms from the transfer's start, accepted them again, and then stepped down.
+It now repeats the announcement while the transfer runs (`TestUnkeyedWritesSucceedAcrossTransferOnSlowLinks`). A stop whose writes outlast the drain's 2 s still fails them.

@@ -194,3 +194,37 @@ func TestDrainingLeaderOfSlowSetStartsTransferAtNextTick(t *testing.T) {
 		}
 	})
 }
+
+// The transfer takes two round trips, which here exceed MaxHandoverDelay.
+func TestUnkeyedWritesSucceedAcrossTransferOnSlowLinks(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		s.RetainedLogBytes = 1 << 20
+		s.RestartNodes(false, s.Nodes...)
+		s.ClearFaultsAndWaitForRecovery()
+		s.LinkDelay = 120 * time.Millisecond
+		s.RunFor(20 * time.Second)
+		leader, isStopped := s.GetLeader(sim.InventoryGroup), false
+		var codes []schema.Code
+		var submitCreation func()
+		startedCount := 0
+		submitCreation = func() {
+			startedCount++
+			request := schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{{Name: fmt.Append(nil, "new-", startedCount)}}}
+			submission := &gateway.Submission{Calls: []gateway.Call{{Group: sim.InventoryGroup, Request: request.Append(nil)}}, Timeout: gateway.DefaultTimeout}
+			submission.OnDone = func() { codes = append(codes, submission.Calls[0].Response.Code) }
+			leader.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
+			s.Schedule(10*time.Millisecond, func() {
+				if !isStopped {
+					submitCreation()
+				}
+			})
+		}
+		leader.PostEvent(message.ReplicationPort, replication.Drain{})
+		s.RunFor(replication.TickInterval)
+		submitCreation()
+		s.AwaitNewLeader(sim.InventoryGroup, leader)
+		isStopped = true
+		s.RunUntil("all answers", func() bool { return len(codes) == startedCount })
+		sim.RequireEqual("the count of failed creations", len(slices.DeleteFunc(codes, func(code schema.Code) bool { return code == schema.OK })), 0)
+	})
+}
