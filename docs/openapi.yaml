@@ -1133,6 +1133,7 @@ components:
         role: {type: string, enum: [order, payment, gateway]}
         zone: {type: string}
         version: {type: string}
+        max_cluster_version: {type: integer, description: The highest cluster version that the node's binary supports}
         generation: {type: integer, description: That of the node's peer certificate}
         token_hashes: {type: array, items: {type: string}, description: Identifies the tokens that the node accepts}
         storage_error: {type: string}

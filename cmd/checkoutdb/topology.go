@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -80,7 +81,12 @@ func (c *finalizeUpgradeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	topology, err := c.changeTopology(ctx, client, control.TopologyChange{FinalizeUpgrade: true})
+	if err := client.CheckBinaries(ctx); err != nil {
+		return err
+	}
+	topology, err := confirmOutdatedBinary(ctx, func() (*layout.Topology, error) {
+		return c.changeTopology(ctx, client, control.TopologyChange{FinalizeUpgrade: true})
+	})
 	if err != nil {
 		return err
 	}
@@ -89,6 +95,23 @@ func (c *finalizeUpgradeCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Cluster version %d is active, the highest that the members support.\n", topology.ClusterVersion)
 	return nil
+}
+
+// reportRenewalDelay exceeds the time in which a restarted node's report replaces that of its earlier process.
+const reportRenewalDelay = 5 * time.Second
+
+// confirmOutdatedBinary repeats finalize once if it has named an outdated node, which may just have been upgraded.
+func confirmOutdatedBinary(ctx context.Context, finalize func() (*layout.Topology, error)) (*layout.Topology, error) {
+	topology, err := finalize()
+	if err == nil || !strings.Contains(err.Error(), metadata.OutdatedBinaryText) {
+		return topology, err
+	}
+	select {
+	case <-ctx.Done():
+		return nil, err
+	case <-time.After(reportRenewalDelay):
+		return finalize()
+	}
 }
 
 type addNodesCommand struct {

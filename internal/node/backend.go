@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -45,6 +46,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 
 func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), DiskID: n.diskID, Groups: []control.GroupStatus{}}
+	status.MaxClusterVersion = version.Supported.Max
 	if n.diskID != "" {
 		status.StartID = startID
 	}

@@ -19,6 +19,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 	"heathmoor.example/checkoutdb/internal/storage/background"
 )
@@ -136,6 +137,7 @@ func (*startup) Submit(_ int, submissions ...*gateway.Submission) {
 func (s *startup) GetStatus() control.Status {
 	n := s.node
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Groups: []control.GroupStatus{}, Problems: n.problems.List()}
+	status.MaxClusterVersion = version.Supported.Max
 	if err := n.storeError.Load(); err != nil && *err != nil {
 		status.StorageError = (*err).Error()
 	}

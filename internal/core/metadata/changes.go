@@ -88,6 +88,9 @@ func RemoveMachines(names []string) Change {
 	}
 }
 
+// OutdatedBinaryText identifies one refusal of FinalizeUpgrade, which reaches a command only as text.
+const OutdatedBinaryText = "must be upgraded to a binary"
+
 // FinalizeUpgrade activates the highest version that any member supports. Every member must report that it supports that
 // version, and so must each other node that runs. A spare that returns with an older binary is not bound.
 func FinalizeUpgrade(t *layout.Topology, reports Reports) error {
@@ -107,7 +110,7 @@ func FinalizeUpgrade(t *layout.Topology, reports Reports) error {
 	}
 	switch {
 	case outdated != nil:
-		return fmt.Errorf("%s must be upgraded to a binary that supports cluster version %d", strings.Join(outdated, ", "), target)
+		return fmt.Errorf("%s %s that supports cluster version %d", strings.Join(outdated, ", "), OutdatedBinaryText, target)
 	case silent != nil:
 		return fmt.Errorf("%w from %s; start or replace each member first", ErrNoReport, strings.Join(silent, ", "))
 	}

@@ -1,7 +1,11 @@
 // Package control defines the JSON documents of the operator endpoints.
 package control
 
-import "slices"
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
 
 // Status is the body of GET /v1/status: one node's own view.
 type Status struct {
@@ -10,6 +14,8 @@ type Status struct {
 	Zone    string        `json:"zone"`
 	Version string        `json:"version"`
 	Groups  []GroupStatus `json:"groups"`
+	// MaxClusterVersion is the highest that the binary supports. Earlier releases omit it.
+	MaxClusterVersion version.Version `json:"max_cluster_version,omitzero"`
 	// Generation is that of the node's peer certificate. Earlier releases omit it.
 	Generation *uint32 `json:"generation,omitempty"`
 	// TokenHashes identifies the tokens that the node accepts. Earlier releases omit it.
