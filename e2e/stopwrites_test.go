@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 func sendMaintenance(t *testing.T, c *clustertest.Cluster, group string, action schema.Maintenance) schema.GroupState {
@@ -85,4 +86,21 @@ func requireModes(t *testing.T, c *clustertest.Cluster, expected schema.Mode, gr
 			t.Fatalf("group %s has the mode %d, expected %d", group, state.Mode, expected)
 		}
 	}
+}
+
+func TestChecksOfMembersPassWhileWritesAreStopped(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createShop(t, c, 100, 10_000)
+	c.RequireCommand("stop-writes")
+	c.RequireCommand("status", "--wait", "1m", "--can-stop", "order-1")
+	if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/readyz", "", "", ""); response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("/readyz returned %d %s, expected 503", response.StatusCode, body)
+	}
+	rebooted, dead := listNodesByNumber(1, 2, 3, 4), listNodesByNumber(5)
+	c.RequireNoError(c.Kill(slices.Concat(rebooted, dead)...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, rebooted...))
+	waitForStatusText(t, c, "replies from payment-5. If their data is gone, run recover-quorum")
+	_, err := runRecoverQuorum(c, dead)
+	c.RequireNoError(err)
 }

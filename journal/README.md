@@ -271,6 +271,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A closed standard error ended the node](bugs/api/closed-log-pipe.md)
 - [A patch applied after its client had closed behind a TCP proxy](bugs/api/closed-patch-applied-behind-tcp-proxy.md) (superseded)
 - [A conditional patch never won beside a repricer](bugs/api/conditional-patch-starved.md) (superseded)
+- [A node that was cut off only from its replica set stayed ready (partly open)](bugs/api/cut-off-node-stayed-ready.md)
 - [A cut-off node told a waiting consumer that it had caught up (N113)](bugs/api/cut-off-wait-reported-caught-up.md)
 - [A distant client's patch lost every race](bugs/api/distant-patch-starved.md) (superseded)
 - [A reset replaced the refusal of a large upload](bugs/api/early-refusal-lost-to-reset.md)
@@ -520,6 +521,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A leader with a backlog stopped reading its clients' sockets](bugs/overload/rounds-starved-sockets.md)
 - [A new leader shed the retries of its failover after a stall of just under 500 ms](bugs/overload/second-stall-of-new-leader-became-overload.md)
 - [A checkout that was sent once got 429, and committed](bugs/overload/shed-write-had-committed.md)
+- [Short feed pages paused the bulk queue as full ones do](bugs/overload/short-feed-pages-paused-as-full.md)
 - [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
 - [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
 - [A slight overload was detected only after clients timed out](bugs/overload/slight-overload-was-detected-late.md)
@@ -759,6 +761,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The status page sent the admin token to a retired key](bugs/tools/status-page-trusted-retired-key.md)
 - [The status page's headline was wrong](bugs/tools/status-page-verdict.md) (superseded)
 - [`status` passed while the next restart would stop a group](bugs/tools/status-trusted-own-views.md)
+- [After `stop-writes`, `--can-stop` and `recover-quorum` failed](bugs/tools/stopped-writes-failed-checks.md)
 - [`trace-report` misaligned a generator's clock (`trace-clock-offset`)](bugs/tools/trace-report-misaligned-generator.md)
 - [The rolling upgrade could not start during a resize's retention](bugs/tools/upgrade-halted-during-retention.md)
 

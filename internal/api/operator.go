@@ -124,7 +124,11 @@ func (e *exchange) handleReady() {
 	if isHostedOnly {
 		probe = e.server.backend.ProbeHostedReadiness
 	}
-	err := e.server.checkReadiness(probe())
+	readiness := probe()
+	if isVotingRequired { // Members also restart while writes are stopped.
+		readiness = slices.DeleteFunc(slices.Clone(readiness), func(p control.Probe) bool { return p.AreWritesStopped })
+	}
+	err := e.server.checkReadiness(readiness)
 	if err == nil && isVotingRequired {
 		err = e.server.backend.CheckVoting()
 	}

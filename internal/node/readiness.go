@@ -115,7 +115,7 @@ func buildHostedProbeCalls(l *layout.Layout, self layout.NodeID) []gateway.Call 
 }
 
 func decodeProbe(l *layout.Layout, group layout.GroupID, response schema.Response) control.Probe {
-	probe := control.Probe{Group: l.Groups[group].Name, IsAnswered: response.Code == schema.OK}
+	probe := control.Probe{Group: l.Groups[group].Name, IsAnswered: response.Code == schema.OK, AreWritesStopped: response.Code == schema.WritesStopped}
 	if !probe.IsAnswered {
 		return probe
 	}

@@ -25,7 +25,6 @@ const maxClusterIDSize, maxCancelCauseSize = 64, 1024
 const RestoreIncomplete control.ProblemKind = "restore_incomplete"
 
 const (
-	writesStopped  control.ProblemKind = "writes_stopped"
 	clusterRetired control.ProblemKind = "cluster_retired"
 )
 
@@ -203,7 +202,7 @@ func (m *Maintainer) setMode(mode schema.Mode) { m.Mode, m.ModeVersion = mode, m
 func (m *Maintainer) AppendProblems(problems []control.Problem) []control.Problem {
 	switch m.Mode {
 	case schema.ReadOnly:
-		return append(problems, control.Problem{Kind: writesStopped, Group: m.group.Name, Detail: "an operator has stopped writes; run resume-writes to accept them again"})
+		return append(problems, control.Problem{Kind: control.WritesStoppedProblem, Group: m.group.Name, Detail: "an operator has stopped writes; run resume-writes to accept them again"})
 	case schema.Reserved, schema.Restoring:
 		detail := "a restore has not finished; if it was interrupted, run it again with the same backup"
 		if m.PredecessorID != "" {

@@ -20,6 +20,8 @@ const InvalidAPICertificate ProblemKind = "invalid_api_certificate"
 const (
 	// RolledBackProblem means that a group is known to lack writes.
 	RolledBackProblem ProblemKind = "rolled_back"
+	// WritesStoppedProblem means that stop-writes is in effect.
+	WritesStoppedProblem ProblemKind = "writes_stopped"
 	// UnconfirmedProblem means that other groups have yet to compare their history with a group that has recovered.
 	UnconfirmedProblem ProblemKind = "unconfirmed"
 )

@@ -17,6 +17,8 @@ type Probe struct {
 	IsLeaderSilent bool   `json:"leader_silent,omitzero"`
 	// FailedParticipants names the inventory and payment groups that committed nothing for that leader.
 	FailedParticipants []string `json:"failed_participants,omitempty"`
+	// AreWritesStopped means that the leader has refused the probe because of stop-writes.
+	AreWritesStopped bool `json:"-"`
 	// WorkingShare estimates the share of the group's one-line checkouts that can commit.
 	WorkingShare float64 `json:"working_share"`
 }

@@ -109,6 +109,9 @@ func (r *QuorumRecovery) advance(ctx context.Context) error {
 	if problem, isFound := r.findProblem(report, control.UnconfirmedProblem); isFound {
 		return errors.New(problem.String())
 	}
+	if _, isFound := r.findProblem(report, control.WritesStoppedProblem); isFound { // The probes of CheckPaths are refused too.
+		return report.CheckLeaders()
+	}
 	return r.client.CheckPaths(ctx, report)
 }
 
