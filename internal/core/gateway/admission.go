@@ -20,7 +20,11 @@ func (g *Gateway) IsShedding(priority admission.Priority, group layout.GroupID, 
 // IsFlooded reports whether a batch that follows precedingWork should wait before it is decoded.
 func (g *Gateway) IsFlooded(precedingWork admission.Work) bool {
 	credit := g.getCredit(admission.Batch, 0)
-	return credit.IsFlooded(precedingWork) && credit.IsFloodedWithout(g.sumOutageBatchWork(), precedingWork)
+	if !credit.IsFlooded(precedingWork) {
+		return false
+	}
+	outageWork, _ := g.sumOutageBatchWork()
+	return credit.IsFloodedWithout(outageWork, precedingWork)
 }
 
 // CountPending returns the number of unanswered calls. Any goroutine may call it.

@@ -209,14 +209,17 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 	}
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
 	isShed := priority != admission.Urgent && g.getCredit(priority, submission.Calls[0].Group).ShedRequest(g.clock)
-	shedsOutageItems := priority == admission.Batch && g.isOutageBatchWorkFull()
+	var outageShare admission.Work
+	if priority == admission.Batch {
+		outageShare = g.computeOutageBatchShare()
+	}
 	for i := range submission.Calls {
 		switch call := &submission.Calls[i]; {
 		case (int(call.Group) >= len(g.groups) || g.groups[call.Group].isRetired) && !g.routeCall(call, submission):
 		case g.isUnreachable(g.groups[call.Group]):
 			submission.refuseCall(call, schema.Unavailable)
 		case isShed || priority >= admission.Batch && g.groups[call.Group].flows[priority].credit.IsExhausted(0),
-			shedsOutageItems && g.hasOutage(&pendingCall{group: call.Group, priority: priority}):
+			outageShare > 0 && g.groups[call.Group].flows[priority].credit.GetPendingWork() >= outageShare && g.hasOutage(&pendingCall{group: call.Group, priority: priority}):
 			submission.refuseCall(call, schema.Overloaded)
 		case submission.isShareable(priority) && g.shareRead(submission):
 		default:

@@ -98,21 +98,27 @@ func (g *Gateway) hasOutage(p *pendingCall) bool {
 	return s.end-s.start >= admission.MaxStallDuration && g.isStalled(p)
 }
 
-// sumOutageBatchWork returns the pending work of the batch items whose groups have an outage.
-func (g *Gateway) sumOutageBatchWork() (work admission.Work) {
+// sumOutageBatchWork returns the pending work of the batch items whose groups have an outage, and the count of those groups.
+func (g *Gateway) sumOutageBatchWork() (work admission.Work, groupCount int) {
 	item := pendingCall{priority: admission.Batch}
 	for id, group := range g.groups {
 		item.group = layout.GroupID(id)
 		if pendingWork := group.flows[admission.Batch].credit.GetPendingWork(); pendingWork > 0 && g.hasOutage(&item) {
-			work += pendingWork
+			work, groupCount = work+pendingWork, groupCount+1
 		}
 	}
-	return work
+	return work, groupCount
 }
 
-// isOutageBatchWorkFull reports whether new batch items for groups in an outage must be refused.
-func (g *Gateway) isOutageBatchWorkFull() bool {
-	return g.getCredit(admission.Batch, 0).GetPendingWork() >= maxOutageBatchWork && g.sumOutageBatchWork() >= maxOutageBatchWork
+// computeOutageBatchShare returns the pending work at which a group in an outage refuses batch items, or 0 for no limit.
+// A group that misses only one inventory group has an outage too, and must not be refused for another's items.
+func (g *Gateway) computeOutageBatchShare() admission.Work {
+	if g.getCredit(admission.Batch, 0).GetPendingWork() >= maxOutageBatchWork {
+		if work, groupCount := g.sumOutageBatchWork(); work >= maxOutageBatchWork {
+			return maxOutageBatchWork / admission.Work(groupCount)
+		}
+	}
+	return 0
 }
 
 // isExcessList reports whether a sweep must end p, because too many older lists wait for silent groups. It adds p to their

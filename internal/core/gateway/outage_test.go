@@ -40,6 +40,8 @@ type twoGroupModel struct {
 	probeResponse *schema.Response
 	// suspendsCalls means that the unanswered calls wait for a row, outside the leader's window.
 	suspendsCalls bool
+	// stallsBothGroups extends isStalled to healthyGroup.
+	stallsBothGroups bool
 }
 
 func newTwoGroupModel() *twoGroupModel {
@@ -64,7 +66,7 @@ func newTwoGroupModel() *twoGroupModel {
 			if m.probeResponse != nil && schema.PeekOperation(request.Body) == schema.Ping {
 				m.responders[i].Respond(request.Caller, *m.probeResponse)
 				m.responders[i].Respond(request.Caller, *m.probeResponse) // A leader answers each copy.
-			} else if i == healthyGroup || !m.isStalled {
+			} else if i == healthyGroup && !m.stallsBothGroups || !m.isStalled {
 				m.responders[i].RespondCode(request.Caller, schema.OK)
 			} else {
 				if m.suspendsCalls {
@@ -364,6 +366,28 @@ func TestBatchesOfGroupInOutageNeitherFloodNorExhaustSharedCredit(t *testing.T) 
 		if work := m.gateway.getCredit(admission.Batch, 0).GetPendingWork(); work > maxOutageBatchWork+admission.MaxBatchWork {
 			t.Fatalf("after %v the pending work is %d", elapsed, work)
 		}
+	}
+}
+
+// A group that misses one inventory group has an outage too, although only a few of its items wait.
+func TestOutageBoundRefusesNoItemsOfGroupBelowItsShare(t *testing.T) {
+	m := newTwoGroupModel()
+	m.stallsBothGroups = true
+	checkout := schema.Request{Operation: schema.Checkout, Key: make([]byte, 200)}
+	refusedCounts := map[layout.GroupID]int{}
+	submitBatch := func(group layout.GroupID, itemCount int) {
+		if m.submit(checkout, slices.Repeat([]layout.GroupID{group}, itemCount)...).remainingCount == 0 {
+			refusedCounts[group]++
+		}
+	}
+	for step := range 800 {
+		if submitBatch(stalledGroup, 100); step%10 == 0 {
+			submitBatch(healthyGroup, 2)
+		}
+		m.run(10 * time.Millisecond)
+	}
+	if refusedCounts[stalledGroup] == 0 || refusedCounts[healthyGroup] != 0 {
+		t.Errorf("the refused batches by group are %v, expected only some of group %d", refusedCounts, stalledGroup)
 	}
 }
 

@@ -40,3 +40,6 @@ In one run at 30 ms, 67b5aa4f had 42 of 1,910 holds late, and a request of 3.4 s
 **Open.** 15 of the 201 seeds still have a late expiry, against 186 of 300. Slower links are no better, and holds that span inventory groups never lost their deadline, so their 503s remain.
 
 **Tests.** `TestExpiryKeepsDeadlineWhileDebitsLeaveInTime`, and `TestBundlesOfConcurrentCustomersExpireLateAsExpected` (sim), whose first seed had 35 late expiries.
+
+**Kept, with mixed results.** [An independent tester](../../experiments/testing/review-of-expiry-and-proxy-fixes.md) measured no net gain on real processes: fewer late expiries at 40 and 50 ms, but more 503s for bundles at 50 and 60 ms, within a large spread.
+It stays because the simulator's gain is at 30 ms, where no run had a 503 with or without it.

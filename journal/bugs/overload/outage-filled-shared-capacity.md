@@ -29,3 +29,6 @@ These fail without the fix: `TestBatchesOfGroupInOutageNeitherFloodNorExhaustSha
 - In the first 2.5 s, healthy batches can still wait behind 1 MiB of items for the failed group, and over 400 lists/s for it fill their endpoint.
 - Bulk reads that began to wait in the first 500 ms keep their lane until its window rotates. While the 4 MiB are full, one that meets any reserved row gets 429.
 - From reading: each page of the feed still keeps its reservation while it waits for a failed group. Ending that wait sooner would not help, because its consumer asks again at once.
+
+**A regression of the bound on batches.** An order group that misses one inventory group also has an outage, so the failed group's 4 MiB got 8 to 54% of its batches refused, as an independent tester (a model) found.
+The bound now refuses only a group that has its share (`TestOutageBoundRefusesNoItemsOfGroupBelowItsShare`).
