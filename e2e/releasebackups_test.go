@@ -24,6 +24,8 @@ var pointStatesByFixture = map[string][]string{
 	"release-3":         {"included", "latest"},
 	"release-4":         {"included", "latest"},
 	"release-4-resized": {"included", "latest"},
+	"release-5":         {"included", "latest"},
+	"release-5-resized": {"included", "latest"},
 }
 
 func TestBackupsOfEarlierReleasesSurviveLaterBackupsAndRestoreWhole(t *testing.T) {

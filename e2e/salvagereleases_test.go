@@ -80,7 +80,7 @@ func requireUnverifiedTransfers(t *testing.T, sources []string) []string {
 // The fixtures' clusters were killed with undecided prepares and undelivered decisions.
 func TestSalvageOfDisksOfEarlierReleases(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"format-1", "format-2", "release-2", "release-3", "release-4", "release-4-resized"} {
+	for _, name := range []string{"format-1", "format-2", "release-2", "release-3", "release-4", "release-4-resized", "release-5", "release-5-resized"} {
 		t.Run(name, func(t *testing.T) {
 			directory := extractFixture(t, name)
 			dumps, output := dumpFixture(t, directory)
