@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,21 +59,28 @@ func (f *fixture) getBacklog() (backlog int) {
 
 func TestAcceptQueueIsShortOnlyWhileHandshakesAreSlow(t *testing.T) {
 	const connectionCount = 50
+	const dialTimeout = 10 * time.Second // A dial blocks while the accept queue is full.
 	f := newFixture(t, respondWithCommit)
 	getOpenCount := f.raiseConnectionLimit()
 	f.enableTLS()
 	initialBacklog, cpuSlots := f.getBacklog(), f.server.cpuSlots.handshakes
 	cpuSlots <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-cpuSlots })
+	defer releaseSlot() // After a failure, the server could otherwise not stop.
 	for i, dialCount := 0, int64(0); i < connectionCount && f.getBacklog() != minBacklog; i++ {
 		for ; dialCount < getOpenCount()+connectionCount; dialCount++ {
-			f.dial()
+			conn, err := net.DialTimeout("tcp", f.address, dialTimeout)
+			if err != nil {
+				t.Fatalf("dial %d failed with a backlog of %d, expected a backlog of %d or %d: %v", dialCount, f.getBacklog(), initialBacklog, minBacklog, err)
+			}
+			t.Cleanup(func() { _ = conn.Close() })
 		}
 		<-cpuSlots // One handshake starts, or the whole queue if this goroutine is descheduled here.
 		cpuSlots <- struct{}{}
 		time.Sleep(acceptWindow)
 	}
 	expectEqual(t, "backlog", minBacklog, f.getBacklog())
-	<-cpuSlots
+	releaseSlot()
 	waitUntil(t, "the backlog is restored", func() bool { return f.getBacklog() == initialBacklog })
 }
 
