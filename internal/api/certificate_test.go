@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 func (f *fixture) installCertificate(notBefore, notAfter time.Time) {
@@ -119,4 +120,16 @@ func TestReloadJudgesChainAsClientsDo(t *testing.T) {
 			t.Errorf("with %s, Reload returned %v and installed it: %t", step.name, err, isInstalled)
 		}
 	}
+}
+
+// The node has no earlier chain to compare with, and the leaf's issuer could be a root that only its clients have.
+func TestReloadAcceptsFirstLeafWithoutIntermediateAsExpected(t *testing.T) {
+	f, expiry := newFixture(t, respondWithCommit), time.Now().Add(time.Hour)
+	f.config.Nodes[0].APIAddress = "node.example:7200"
+	root := issueCertificate(t, "root", nil, expiry)
+	f.writeChain("api-ca", root)
+	f.writeChain("api", issueCertificate(t, "node.example", issueCertificate(t, "intermediate", root, expiry), expiry))
+	isAccepted := f.server.Reload(f.config) == nil
+	expectEqual(t, "whether TLS is on", isAccepted, f.server.settings.Load().serverTLS != nil)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, isAccepted, "Reload installs a chain that does not lead to api-ca.pem")
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol/protocoltest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // exchanges complements h2spec, which package api runs against the server.
@@ -114,6 +115,22 @@ func TestResetThatLeavesNoInitialWindowEndsConnection(t *testing.T) {
 		f.requireNoError(f.framer.WriteRSTStream(1, http2.ErrCodeCancel))
 		f.expectFrames(test.expected)
 	}
+}
+
+// The client acts as HAProxy 2.6 does: it returns no window after its reset, and cannot retry once it has a head.
+func TestRequestBesideResetStreamGetsNoBodyAsExpected(t *testing.T) {
+	f := newFixture(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20})
+	f.sendRequest(1, "GET /wait")
+	f.sendRequest(3, "GET /wait")
+	f.expectFrames("")
+	f.handler.Requests[0].Respond(200, strings.Repeat("x", 70_000))
+	f.readFrames()
+	f.requireNoError(f.framer.WriteRSTStream(1, http2.ErrCodeCancel))
+	f.readFrames()
+	f.handler.Requests[1].Respond(200, "body")
+	frames := f.readFrames()
+	protocoltest.ExpectEqual(t, "whether "+frames+" is a head alone or a refusal", true, frames == "3: 200" || frames == "3: REFUSED_STREAM" || frames == "")
+	knownissue.ExpectFailure(t, knownissue.Deterministic, frames == "3: 200", "the second request gets only %s", frames)
 }
 
 func TestMassCancellationKeepsTheConnection(t *testing.T) {

@@ -18,3 +18,12 @@ A relay that also delayed the node's SETTINGS did not show the bug.
 **Tests.** `TestResetThatLeavesNoInitialWindowEndsConnection`. In [`haproxy_truncates_after_late_response.py`](../../../e2e/cases/operator/haproxy_truncates_after_late_response.py), 6 of 60 lookups failed in each of three runs, and none in three with the fix.
 
 **Cost.** A correct client that cancels a response in that state reconnects once, and its requests finish. Requests that the proxy has already sent on such a connection still lose their bodies.
+
+## Open: requests that are already on the connection
+
+With 100 lookups/s beside the late response, an independent tester (a model) saw 1 of 100 lose its body in both of two runs, against 10 with 67b5aa4f.
+
+- **Cause:** GOAWAY stops only new requests. The node still answers the others, and their heads need no window, but their bodies get none.
+- **Attempt:** send no head while the initial window is used up, so that the proxy can time out and retry. The test's request then got no frame, and the package's other tests passed. It was not run with HAProxy.
+- **Not adopted:** the attempt never sends the head, even to a correct client that enlarges the window later. A complete fix must queue heads, and there was no time for an independent test. `REFUSED_STREAM` would be false for a request that has run.
+- **Test:** `TestRequestBesideResetStreamGetsNoBodyAsExpected`, whose client acts as the proxy does.

@@ -9,3 +9,10 @@
 - **Second attempt:** it accepted a leaf beside another leaf's intermediate, as the next tester (a model) showed. That is now refused too.
 - **Left:** a first `api.pem` that consists of a leaf alone is accepted, since its root may be one that the node lacks. `status` then fails for each such node, so the guide checks after the first zone.
 - **Test:** `TestReloadJudgesChainAsClientsDo`.
+
+## Open: a first leaf without its intermediate
+
+- **Cause:** `loadCertificate` refuses an unverified chain only if it replaces one. A leaf whose intermediate is missing fails verification just as one that an unknown root has signed directly.
+- **Attempt:** a reload that enables TLS refuses a single certificate that fails verification. That refused this leaf, but also the certificates of two other tests, which lack the node's API host.
+- **Not adopted:** it also refuses a valid leaf of a root that only the clients have, as the first attempt did, and there was no time for an independent test.
+- **Test:** `TestReloadAcceptsFirstLeafWithoutIntermediateAsExpected`.

@@ -21,3 +21,10 @@
 
 The next tester (a model) put a drill's cursor file beside the shop's, and the shop's consumer sent the drill's refund to the real card. A consumer now sends only the refunds of its own ledger.
 Another's still limit them, so a drill in that directory can make it pay too little. It cannot tell a drill from a restore: both have a new cluster ID and the same orders.
+
+## Open: a drill's ledger limits the shop's refunds
+
+- **Cause:** `reserveRefund` subtracts the refunds of every ledger in the directory from the capture, and a drill's refund has reached no card. After a drill's refund of 100, the shop's refund of 300 pays 200.
+- **Attempt:** only a consumer's own refunds limit it. The card then got 300, but `TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne` failed: with a new cursor file after a restore, a capture of 300 was refunded by 400.
+- **Not adopted:** both histories leave the same files, and a refund that is too small is easier to correct than one that is too large.
+- **Test:** `TestLedgerOfDrillReducesRefundAsExpected`.

@@ -32,3 +32,26 @@ These fail without the fix: `TestBatchesOfGroupInOutageNeitherFloodNorExhaustSha
 
 **A regression of the bound on batches.** An order group that misses one inventory group also has an outage, so the failed group's 4 MiB got 8 to 54% of its batches refused, as an independent tester (a model) found.
 The bound now refuses only a group that has its share (`TestOutageBoundRefusesNoItemsOfGroupBelowItsShare`).
+
+## Open: creations beside waiting checkouts
+
+An independent tester (a model) found [two remainders](../../experiments/testing/review-of-outage-isolation-fixes.md#finds) with one cause. In a payment outage with shoppers, repeated creations of accounts gave 17 to 26% of feed pages 429.
+After an outage of 8 s, creations of 10,000 accounts got 503 for another 5 to 6 s.
+
+- **Cause:** waiting checkouts keep their admission, so `getExcessLatency` is at its maximum, and each call of a creation pauses the bulk lane before it parks. The lane's queue outgrows its deadlines, which counts as an overload.
+  A trace on real processes showed why that outlasts the outage. An overloaded lane admits only some of a request's ten calls, and the gateway's limited credit refuses others. The request gets 503, and each shed call renews both limits for 2 s.
+- **Attempt:** no pause while no write has completed recently. The simulator then shed no page and no call, against 10 of 12 and 3 to 7 of 20. On real processes, 74 of 74 pages succeeded at once, and so did every creation after the outage (one run each).
+- **Not adopted:** bulk work would also stop yielding to a flood of reads without writes. There was no time for the load simulations or an independent test.
+- **Test:** `TestCreationsBesideCheckoutsInPaymentOutageOverloadBulkLaneAsExpected`.
+
+## Open: a flood of lookups at the start of a doubt
+
+Beside 100 lookups/s of 501 accounts, one of them in doubt, the same tester saw about 90% of another account's lookups get 429, in 4 of 6 outages.
+
+- **Cause,** from a trace on real processes: eleven lookups began to wait in the doubt's first 500 ms, so they kept their admission and filled the window of 128 KiB. Only the completion of a later request rotates the window.
+  One probe starts per 500 ms, but it is nearly always another lookup of the flood, which is suspended and does not complete. The queue grew to 4 MiB, and its first expiry marked an overload.
+  The gateway then limited that group's bulk credit. It fell to 2 KiB, and one waiting lookup of 13 KiB exhausted it.
+- **Wrong guess:** that the rate alone triggers it. A first simulation, whose other lookups began with the flood, shed none.
+- **Attempt:** `Ticket.Suspend` counts as a completion for the rotation. The simulator then shed none of 40 lookups, against 33 to 39. On real processes none was shed in three outages, against 42 of 50 in one of three.
+- **Not adopted:** it changes the rotation of every lane, including that of checkouts. There was no time for the load simulations or an independent test.
+- **Test:** `TestLookupFloodOfRowInDoubtShedsOtherLookupsAsExpected`.

@@ -9,8 +9,8 @@ Unchanged binaries ran on eight cores of a busy machine. No answer was wrong. Th
 |---|---|---|
 | `partial_outage_sheds_healthy_batches.py` | One order set is down with its inventory group. Batches that need neither got 429: 8 to 11% beside 15,000 items/s for that set (3 runs), and 54% beside 30,000 (1 run). The control had none. Before, none got 429, but all waited over 1 s. | An order group that cannot reach one participant never counts as available, so one waiting item gives it `hasOutage`. `startCalls` then refuses all its items once the failed group has filled the shared 4 MiB. |
 | `creations_and_checkouts_block_feed.py` | In a payment outage with four creating clients and 20 checkouts/s, 17 to 26% of feed pages got 429 (3 runs; before, 94%). Without either load, none did. One creating client delays pages by up to 3.1 s. | From reading: waiting checkouts raise `getExcessLatency`, so each creation pauses the bulk lane before it parks. The fix covers only a cluster without shoppers. |
-| `waiting_reads_across_outages.py`, `FLOOD=lookups RATE=100` | Beside 100 lookups/s of 501 accounts, one of them in doubt, about 90% of another account's lookups got 429 in 4 of 6 outages. None did at 50/s, or without the flood. | Not traced. Waiting lookups may hold the gateway's bulk credit once it is limited. |
-| `recovery_under_batch_flood.py` | After a payment outage of 8 s, creations of 10,000 accounts get 503 for another 5 to 6 s (2 runs; before, 4.5 s). Checkouts and batches recover within 1 s. | Not traced. A limited bulk credit may admit only some of a request's calls. |
+| `waiting_reads_across_outages.py`, `FLOOD=lookups RATE=100` | Beside 100 lookups/s of 501 accounts, one of them in doubt, about 90% of another account's lookups got 429 in 4 of 6 outages. None did at 50/s, or without the flood. | [Traced later](../../bugs/overload/outage-filled-shared-capacity.md#open-a-flood-of-lookups-at-the-start-of-a-doubt): the first lookups fill the lane's window, and later ones the gateway's limited credit. |
+| `recovery_under_batch_flood.py` | After a payment outage of 8 s, creations of 10,000 accounts get 503 for another 5 to 6 s (2 runs; before, 4.5 s). Checkouts and batches recover within 1 s. | [Traced later](../../bugs/overload/outage-filled-shared-capacity.md#open-creations-beside-waiting-checkouts): the overloaded lane sheds some of each request's calls, which renews the overload. |
 
 ## Checks that passed
 
@@ -29,6 +29,7 @@ From reading, a shed creation has no running attempt, and a request with some st
 
 `TestAcceptQueueIsShortOnlyWhileHandshakesAreSlow` is as strict as before. Of six bugs planted in `acceptqueue.go`, both versions caught the same four. Both miss a tenfold `maxUnlimitedDelay`, and a `servedCount` that is never reset.
 With a minimum backlog of 32, the new version blocks in `dial` until the test's timeout, where the old one failed an assertion. With a sleep of 20 ms while the slot is free, the new one passed 5 of 5 runs and the old one none.
+Its dials now have a timeout, so that bug fails an assertion after 10 s.
 
 ## Not tested
 
