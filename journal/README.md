@@ -229,6 +229,8 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the fixes of certificates, upgrades and the ledger](experiments/testing/review-of-certificate-upgrade-and-ledger-fixes.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
+- [Review of the expiry deadline, the proxy's outage checks and the timestamp checker](experiments/testing/review-of-expiry-and-proxy-fixes.md)
+- [Review of the fixes of finalization and handover](experiments/testing/review-of-finalization-and-handover-fixes.md)
 - [Review of the follow-up fixes](experiments/testing/review-of-follow-up-fixes.md)
 - [Review of the witness gate, transfers and detached logs](experiments/testing/review-of-gate-and-transfers.md)
 - [Review of the history fixes](experiments/testing/review-of-history-fixes.md)
@@ -236,6 +238,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of loosened and changed tests](experiments/testing/review-of-loosened-tests.md)
 - [Review of the fixes of lost rows and snapshot transfers](experiments/testing/review-of-lost-row-fixes.md)
 - [Review of the fixes of the metadata group, resizes and gateways](experiments/testing/review-of-metadata-and-gateway-fixes.md)
+- [Review of the fixes of outages, feed pauses and readiness](experiments/testing/review-of-outage-isolation-fixes.md)
 - [Review of the fixes of overload, batches and read timeouts](experiments/testing/review-of-overload-and-batch-fixes.md)
 - [Review of the fixes of patches, handovers and probes](experiments/testing/review-of-patch-and-handover-fixes.md)
 - [Review of the fixes of probes, patches and import](experiments/testing/review-of-probe-patch-and-import-fixes.md)
