@@ -20,6 +20,9 @@ type testGroup struct {
 	wallErrors [layout.ReplicaCount]time.Duration
 	isDown     [layout.ReplicaCount]bool
 	gate       version.Gate
+	// held gets the messages instead of their receivers while isHolding.
+	held      []message.Message
+	isHolding bool
 }
 
 // runAtEachVersion covers the readings without a round trip, which members send before version.Second.
@@ -44,7 +47,9 @@ func (g *testGroup) readClock(node layout.NodeID) time.Time {
 }
 
 func (g *testGroup) Send(m message.Message) {
-	if _, reader := m.Open(); !g.isDown[m.To.Node] {
+	if g.isHolding {
+		g.held = append(g.held, m)
+	} else if _, reader := m.Open(); !g.isDown[m.To.Node] {
 		g.clocks[m.To.Node].ReceiveReading(g.readClock(m.To.Node), m.From.Node, &reader)
 	}
 }
@@ -100,6 +105,28 @@ func TestClockIsUnknownWithoutMajority(t *testing.T) {
 			t.Fatal("the clock is unknown after the first query of a third member")
 		}
 	})
+}
+
+// The first readings that a new process gets were sent before their senders knew it, and have waited in its queues.
+func TestReadingsWithoutRoundTripAreNotRecent(t *testing.T) {
+	g := newTestGroup(version.Second)
+	g.isHolding = true
+	g.runFor(queryInterval)
+	g.now = g.now.Add(500 * time.Millisecond)
+	for _, m := range g.held {
+		if _, reader := m.Open(); m.To.Node == 0 {
+			g.clocks[0].ReceiveReading(g.now, m.From.Node, &reader)
+		}
+	}
+	clock := g.clocks[0]
+	if lag := g.now.UnixMilli() - clock.GetUpperBound(g.now); clock.IsRecent(g.now) && lag > 1 {
+		t.Fatalf("the clock is recent, although its upper bound lags by %d ms", lag)
+	}
+	g.isHolding = false
+	if clock.Flush(g.now); !clock.IsRecent(g.now) {
+		t.Fatal("the clock is not recent after one round trip")
+	}
+	g.requireError(t, clock.GetUpperBound(g.now), 0)
 }
 
 func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {

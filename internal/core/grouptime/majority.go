@@ -84,7 +84,8 @@ func (c *MajorityClock) IsAmbiguous() bool { return c.isAmbiguous }
 // IsAccurate is false while GetTime may be far behind the group's time.
 func (c *MajorityClock) IsAccurate(now time.Time) bool { return c.IsRecent(now) && !c.isAmbiguous }
 
-// IsRecent is false while the readings are so old that MaxLead can hold GetTime back. The next Flush then asks for newer ones.
+// IsRecent is false while the readings are so old that MaxLead can hold GetTime back, or lack the round trips of
+// GetUpperBound. The next Flush then asks for newer ones.
 func (c *MajorityClock) IsRecent(now time.Time) bool {
 	isRecent := c.getUptime(now)-c.confirmedAt < MaxLead.Microseconds()
 	c.needsConfirmation = c.needsConfirmation || !isRecent
@@ -187,7 +188,11 @@ func (c *MajorityClock) update(now time.Time) {
 	for i := range c.members {
 		if m := &c.members[i]; m.readingCount > 0 {
 			addMember(m)
-			sendTimes.add(m.unixTime - m.getUpperEstimate()) // heardAt would let a reading that was buffered look new.
+			sendTime := m.unixTime - m.getUpperEstimate() // heardAt would let a reading that was buffered look new.
+			if m.upper == unbounded && m.process.startedAt != 0 && c.outbox.VersionGate.Allows(version.Second) {
+				sendTime = -MaxLead.Microseconds() // Its age is unknown, and a query gets one with a round trip.
+			}
+			sendTimes.add(sendTime)
 		}
 	}
 	if c.isKnown = lowers.count >= majority; !c.isKnown {

@@ -1,0 +1,10 @@
+# After a leader's start, carts got a false `not_on_sale` (rest of N102 and N103)
+
+- **Found by** the independent tester of the release's histories (a model), twice: in `historycheck` after a restart of the order database, and with a sale that starts every 5 ms on one busy core.
+- **Symptom:** for up to 1 s after the start of an order leader's process, a cart that was sent after `starts_at` stored a decline. One of 20 restarts had 88 of them.
+- **Cause:** the first clock readings that a new process gets were sent before their senders knew it, so they have no round trip. The clock presumed that those took no time, as it must before cluster version 2.
+  They had waited in queues, so the upper bound of the group's time was too low, and a vote from before the sale counted as current. Three of them also ended the queries until the next second.
+- **Fix:** at version 2 such a reading does not count as recent. Writes then wait for a query's round trip, as after an outage.
+- **Rejected:** treating that member as unheard. A peer's restart could then make a known clock unknown, which no caller expects.
+- **Test:** `TestReadingsWithoutRoundTripAreNotRecent`.
+- **Cost:** the first writes after such a start can wait one round trip and 20 ms.
