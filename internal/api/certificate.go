@@ -67,8 +67,10 @@ func loadCertificate(config *config.Config, node config.Node, previous *settings
 		return loaded, err
 	}
 	// The node may lack a root that its clients have, so it refuses only a broken chain, or one that lacks what the current one has.
-	if len(chain) > 1 && !slices.ContainsFunc(chain[1:], func(issuer *x509.Certificate) bool { return chain[0].CheckSignatureFrom(issuer) == nil }) {
-		return loaded, fmt.Errorf("none of its intermediates has signed it: %w", verifyErr)
+	for _, issuer := range chain[1:] {
+		if !slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return c != issuer && c.CheckSignatureFrom(issuer) == nil }) {
+			return loaded, fmt.Errorf("its intermediate %q has signed no certificate of the chain: %w", issuer.Subject, verifyErr)
+		}
 	}
 	current := previous.serverTLS.Certificates[0]
 	hostErr, lacksHost := errors.AsType[x509.HostnameError](verifyErr)

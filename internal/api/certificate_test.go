@@ -111,6 +111,7 @@ func TestReloadJudgesChainAsClientsDo(t *testing.T) {
 		{"no intermediate", []*testCertificate{issueLeaf("node.example")}, false},
 		{"another name", []*testCertificate{issueLeaf("other.example"), intermediate}, false},
 		{"another intermediate", []*testCertificate{issueLeaf("node.example"), otherIntermediate}, false},
+		{"another upper intermediate", []*testCertificate{issueCertificate(t, "node.example", otherIntermediate, expiry), otherIntermediate, intermediate}, false},
 		{"a root that the node lacks", []*testCertificate{issueCertificate(t, "node.example", otherIntermediate, expiry), otherIntermediate}, true},
 		{"an expired, unused root", []*testCertificate{issueLeaf("node.example"), intermediate, issueCertificate(t, "root", nil, expiry.AddDate(0, -1, 0))}, true},
 	} {

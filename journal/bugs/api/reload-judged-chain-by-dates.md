@@ -6,7 +6,7 @@
 - **Fix:** the node verifies it as a command does, for its API host. It refuses a chain that fails and lacks the current one's host name or intermediates, and only the verified path's dates count.
 - **Rejected:** refusing every chain that does not verify, at the node or in `export-node`. A node may lack the root that its clients have, and a replacement must start even if its API certificate is wrong.
 - **First attempt:** it refused any chain that failed while the current one passed. The tester showed that this refuses a root which joined the system's after the node's start, since Go loads those once.
-- **Second attempt:** it accepted a leaf beside another leaf's intermediate, as the next tester (a model) showed. That is now refused too.
+- **Second attempt:** it accepted a leaf beside another leaf's intermediate, as the next tester (a model) showed. That is now refused too, and so is a wrong upper intermediate, which a third tester (a model) tried. A missing upper one looks like a root that the node lacks.
 - **Left:** a first `api.pem` that consists of a leaf alone is accepted, since its root may be one that the node lacks. `status` then fails for each such node, so the guide checks after the first zone.
 - **Test:** `TestReloadJudgesChainAsClientsDo`.
 
