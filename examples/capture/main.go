@@ -122,14 +122,18 @@ func settlePayment(event client.Event, payments *ledger) error {
 			return err
 		}
 		// If a refund that a restore has lost limits this one, it may have been reserved but never sent.
+		isLimited, remainder := amounts[event.EventID] < event.Refund.Amount, first.Amount
 		for _, eventID := range slices.Sorted(maps.Keys(amounts)) {
-			if eventID == event.EventID || amounts[event.EventID] < event.Refund.Amount {
+			if remainder -= amounts[eventID]; eventID == event.EventID || isLimited {
 				if err := callProcessor("refund", amounts[eventID], authorization, order.OrderID, eventID); err != nil {
 					return err
 				}
 			}
 		}
-		return nil
+		if isLimited && remainder > 0 {
+			_, err = fmt.Printf("review order %s: check that %s has received the %d that another cursor file's ledger has as refunded\n", order.OrderID, authorization, remainder)
+		}
+		return err
 	case first.OrderID == order.OrderID: // The total can be less than the authorized amount.
 		return callProcessor("capture", order.Total, authorization, order.OrderID, event.EventID)
 	default:

@@ -125,8 +125,9 @@ func TestNewCursorFileKeepsCapturesAndRefundsOfFormerOne(t *testing.T) {
 		newEvent(client.EventOrderPartiallyRefunded, "part", "lost", &client.Refund{Amount: 100}))
 	output, laterErr := handleEvents(t, filepath.Join(parent, "new"+ledgerSuffix), newEvent(client.EventOrderCommitted, "second", "repeated", nil),
 		newEvent(client.EventOrderRefunded, "all", "repeated", &client.Refund{Amount: 300}))
-	if err := errors.Join(err, laterErr); err != nil || strings.Contains(output, "(key second)") || strings.Contains(output, "(key part)") || !strings.Contains(output, "refund 200 ") {
-		t.Errorf("got the output %q and the error %v, expected no second capture and only a refund of 200", output, err)
+	if err := errors.Join(err, laterErr); err != nil || strings.Contains(output, "(key second)") || strings.Contains(output, "(key part)") || !strings.Contains(output, "refund 200 ") ||
+		!strings.Contains(output, "has received the 100 that another") {
+		t.Errorf("got the output %q and the error %v, expected no second capture only a refund of 200, and a review of the rest", output, err)
 	}
 }
 

@@ -21,6 +21,7 @@
 
 The next tester (a model) put a drill's cursor file beside the shop's, and the shop's consumer sent the drill's refund to the real card. A consumer now sends only the refunds of its own ledger.
 Another's still limit them, so a drill in that directory can make it pay too little. It cannot tell a drill from a restore: both have a new cluster ID and the same orders.
+A third tester (a model) showed the same shortfall for a refund that a former consumer had reserved but never sent. Either shortfall now prints a `review` line with its amount.
 
 ## Open: a drill's ledger limits the shop's refunds
 
