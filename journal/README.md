@@ -434,6 +434,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
 - [On slow links, a sold-out SKU either expired its holds late or starved its declines](bugs/commit/expiries-or-declines-starved.md)
 - [Continuous expiries kept a sold-out SKU from declining](bugs/commit/expiries-starved-declines.md)
+- [After a leader's start, carts got a false `not_on_sale` (rest of N102 and N103)](bugs/commit/first-readings-lowered-upper-bound.md)
 - [A sale opened late by the links' delay (N103, U3)](bugs/commit/group-time-lagged-by-link-delay.md)
 - [A group's time stayed ahead of its corrected clocks (N104, U5)](bugs/commit/group-time-stayed-ahead.md)
 - [Another decline hid `authorization_used`](bugs/commit/hidden-authorization-used.md)
