@@ -129,6 +129,23 @@ func TestReadingsWithoutRoundTripAreNotRecent(t *testing.T) {
 	g.requireError(t, clock.GetUpperBound(g.now), 0)
 }
 
+// Members 3 and 4 receive nothing, and their messages are late. With the slow clock they would outnumber the right ones.
+func TestReadingsWithoutRoundTripDoNotLowerUpperBound(t *testing.T) {
+	g := newTestGroup(version.Second)
+	g.wallErrors[2], g.isDown = -time.Minute, [...]bool{3: true, 4: true}
+	g.runFor(time.Second)
+	g.isHolding = true
+	g.clocks[3].Flush(g.now)
+	g.clocks[4].Flush(g.now)
+	g.now = g.now.Add(150 * time.Millisecond)
+	for _, m := range g.held {
+		if _, reader := m.Open(); m.To.Node == 0 {
+			g.clocks[0].ReceiveReading(g.now, m.From.Node, &reader)
+		}
+	}
+	g.requireError(t, g.clocks[0].GetUpperBound(g.now), 0)
+}
+
 func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, active version.Version) {
 		g := newTestGroup(active)

@@ -185,12 +185,15 @@ func (c *MajorityClock) update(now time.Time) {
 		uppers.add(m.getUpperEstimate())
 		confirmedTimes.add(m.unixTime + min(c.confirmElapsed(m), local.uptime-m.heardAt))
 	}
+	boundedCount := 0
 	for i := range c.members {
 		if m := &c.members[i]; m.readingCount > 0 {
 			addMember(m)
 			sendTime := m.unixTime - m.getUpperEstimate() // heardAt would let a reading that was buffered look new.
 			if m.upper == unbounded && m.process.startedAt != 0 && c.outbox.VersionGate.Allows(version.Second) {
 				sendTime = -MaxLead.Microseconds() // Its age is unknown, and a query gets one with a round trip.
+			} else {
+				boundedCount++
 			}
 			sendTimes.add(sendTime)
 		}
@@ -198,9 +201,9 @@ func (c *MajorityClock) update(now time.Time) {
 	if c.isKnown = lowers.count >= majority; !c.isKnown {
 		return
 	}
-	// If the two highest clocks agree, either both are fast or the others are slow. Only an unheard member could tell.
+	// If the two highest clocks agree, either both are fast or the others are slow. Only a further member's round trip could tell.
 	agreed := offsetBounds{math.MinInt64, math.MinInt64}
-	if lowers.count < layout.ReplicaCount && lowers.getHighest(1) <= uppers.getHighest(2)+maxAgreementError.Microseconds() {
+	if boundedCount < layout.ReplicaCount && lowers.getHighest(1) <= uppers.getHighest(2)+maxAgreementError.Microseconds() {
 		agreed = offsetBounds{lowers.getHighest(2), uppers.getHighest(2)}
 	}
 	for lowers.count < layout.ReplicaCount && c.unheard.readingCount > 0 {

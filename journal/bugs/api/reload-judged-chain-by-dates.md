@@ -7,6 +7,7 @@
 - **Rejected:** refusing every chain that does not verify, at the node or in `export-node`. A node may lack the root that its clients have, and a replacement must start even if its API certificate is wrong.
 - **First attempt:** it refused any chain that failed while the current one passed. The tester showed that this refuses a root which joined the system's after the node's start, since Go loads those once.
 - **Second attempt:** it accepted a leaf beside another leaf's intermediate, as the next tester (a model) showed. That is now refused too, and so is a wrong upper intermediate, which a third tester (a model) tried. A missing upper one looks like a root that the node lacks.
+  In exchange, a node that lacks the root refuses a valid chain with an unused certificate, and keeps the current one.
 - **Left:** a first `api.pem` that consists of a leaf alone is accepted, since its root may be one that the node lacks. `status` then fails for each such node, so the guide checks after the first zone.
 - **Test:** `TestReloadJudgesChainAsClientsDo`.
 

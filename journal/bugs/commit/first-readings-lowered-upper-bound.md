@@ -5,6 +5,8 @@
 - **Cause:** the first clock readings that a new process gets were sent before their senders knew it, so they have no round trip. The clock presumed that those took no time, as it must before cluster version 2.
   They had waited in queues, so the upper bound of the group's time was too low, and a vote from before the sale counted as current. Three of them also ended the queries until the next second.
 - **Fix:** at version 2 such a reading does not count as recent. Writes then wait for a query's round trip, as after an outage.
-- **Rejected:** treating that member as unheard. A peer's restart could then make a known clock unknown, which no caller expects.
+- **That was incomplete,** as the next tester (a model) showed. Beside one slow clock, two members that could only send kept the upper bound low, and over 2,000 carts in 40 s were misjudged.
+  Such members now count as unheard where the two highest clocks agree, so those set the bound (`TestReadingsWithoutRoundTripDoNotLowerUpperBound`).
+- **Rejected:** ignoring such a reading altogether. A peer's restart could then make a known clock unknown, which no caller expects.
 - **Test:** `TestReadingsWithoutRoundTripAreNotRecent`.
 - **Cost:** the first writes after such a start can wait one round trip and 20 ms.
