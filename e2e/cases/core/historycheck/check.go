@@ -140,10 +140,13 @@ func (c *checker) checkStatusCodes() {
 			expected = []int{200, 412}
 		case slices.Contains([]string{"get_key", "get_sku_key", "get_outcome", "get_sku", "get_availability", "get_account"}, o.Kind):
 			expected = []int{200, 404}
-		case strings.HasPrefix(o.Kind, "scan_") && o.Owner == "" && strings.Contains(c.options.faults, "resize"):
+		case strings.HasPrefix(o.Kind, "scan_") && o.Owner == "" && c.options.hasResizes():
 			expected = []int{200, 410}
 		default:
 			expected = []int{200}
+		}
+		if o.Node == "haproxy" && !o.hasUnknownOutcome() {
+			c.counts["requests answered through HAProxy"]++
 		}
 		if c.counts["requests"]++; o.hasUnknownOutcome() {
 			c.counts[fmt.Sprint("requests with the status ", o.Status)]++

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,10 @@ import (
 const exitViolation, exitSetupFailure = 1, 3
 
 type options struct {
+	steps, proxyFlags       string
+	proxyShare              float64
+	usesLoopDisks, hasSales bool
+
 	devFlags, previousBinary, binary, faults, recordPath, keepDirectory                                                                                           string
 	seed                                                                                                                                                          uint64
 	duration, zoneRTT, maxClockLag, maxCloseDelay, generationLifetime                                                                                             time.Duration
@@ -29,7 +34,7 @@ func parseOptions() *options {
 	basePort, _ := strconv.Atoi(os.Getenv("BASE_PORT"))
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the workload and the faults")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "duration of the load")
-	flag.StringVar(&o.faults, "faults", "all-kinds", "none, or a comma-separated list of resize, upgrade, downgrade, stop-writes, set-outage, all-kinds, and its members "+faultKinds)
+	flag.StringVar(&o.faults, "faults", "all-kinds", "none, or a comma-separated list of resize, upgrade, downgrade, stop-writes, set-outage, power-loss, cut, all-kinds, and its members "+faultKinds)
 	flag.IntVar(&o.faultLoopCount, "fault-loops", 1, "number of concurrent sequences of faults")
 	flag.IntVar(&o.basePort, "base-port", max(basePort, 10000), "first of 100 loopback ports (default from BASE_PORT)")
 	flag.IntVar(&o.workerCount, "workers", 16, "number of closed-loop clients")
@@ -53,13 +58,44 @@ func parseOptions() *options {
 	flag.StringVar(&o.previousBinary, "previous", "", "start the cluster on this release, and finalize its upgrade after 60% of the duration")
 	flag.BoolVar(&o.isSellOut, "sell-out", false, "use many customers, scarce SKUs, and mostly holds of bundles")
 	flag.StringVar(&o.devFlags, "dev-flags", "", "further flags of checkoutdb dev")
+	flag.StringVar(&o.steps, "steps", "", "comma-separated roll-forward, roll-back, finalize, grow and shrink, which run in order beside the faults and before --duration starts")
+	flag.Float64Var(&o.proxyShare, "proxy-share", 0, "fraction of the requests that go through HAProxy with the generated file")
+	flag.StringVar(&o.proxyFlags, "proxy-flags", "", "further flags of checkoutdb haproxy")
+	flag.BoolVar(&o.usesLoopDisks, "loop-disks", false, "give each node an ext4 image, which the fault power-loss needs")
+	flag.BoolVar(&o.hasSales, "sales", true, "give the hot SKUs timed sales, which cluster version 1 misjudges; see also --sale-workers")
 	flag.Parse()
+	kinds := strings.Split(o.faults, ",")
+	if o.recordPath == "" && ((o.usesLoopDisks || slices.Contains(kinds, "cut")) && os.Getenv("HISTORYCHECK_ISOLATED") == "" || slices.Contains(kinds, "power-loss") && !o.usesLoopDisks) {
+		fmt.Fprintln(os.Stderr, "--loop-disks and the fault cut need run_isolated.sh, and the fault power-loss needs --loop-disks")
+		os.Exit(exitSetupFailure)
+	}
 	if o.binary = flag.Arg(0); (o.binary == "") == (o.recordPath == "") || flag.NArg() > 1 {
 		fmt.Fprintln(os.Stderr, "usage: historycheck [flags] BINARY, or historycheck [flags] --record FILE")
 		flag.PrintDefaults()
 		os.Exit(exitSetupFailure)
 	}
 	return o
+}
+
+var clockPattern = regexp.MustCompile(`\d\d:\d\d:\d\d\.\d{6}`)
+
+// describePhase names the last step of --steps that had ended before the first time in a violation, since the previous release has known bugs.
+func (c *checker) describePhase(v violation) (description string) {
+	clock := clockPattern.FindString(v.message)
+	for _, fault := range c.faults {
+		if !slices.Contains(strings.Split(c.options.steps, ","), fault.Key) {
+			continue
+		}
+		if clock == "" {
+			return " (without a time)"
+		}
+		if formatClock(fault.End) < clock {
+			description = " (after " + fault.Key + ")"
+		} else if formatClock(fault.Start) < clock {
+			description = " (during " + fault.Key + ")"
+		}
+	}
+	return description
 }
 
 func printReport(c *checker) {
@@ -71,8 +107,9 @@ func printReport(c *checker) {
 	fmt.Println(strings.Join(counts, "\n"))
 	violationCounts := map[string]int{}
 	for _, v := range c.violations {
-		if violationCounts[v.promise]++; violationCounts[v.promise] <= maxExampleCount {
-			fmt.Printf("VIOLATION %s: %.6000s\n", v.promise, v.message)
+		name := v.promise + c.describePhase(v)
+		if violationCounts[name]++; violationCounts[name] <= maxExampleCount {
+			fmt.Printf("VIOLATION %s: %.6000s\n", name, v.message)
 		}
 	}
 	if len(violationCounts) > 0 {

@@ -59,7 +59,10 @@ func drawLimit(random *rand.Rand, probability float64) *int64 {
 	return newPointer(1 + random.Int64N(pickItem(random, []int64{4, 12, 40})))
 }
 
-func drawSale(random *rand.Rand) *Sale {
+func (w *workload) drawSale(random *rand.Rand) *Sale {
+	if !w.options.hasSales {
+		return nil
+	}
 	start := readClock() + pickItem(random, []int64{0, random.Int64N(1200) - 300, random.Int64N(1200) - 300})*1000
 	return &Sale{Price: 50 + random.Int64N(3), StartsAt: formatTime(start), EndsAt: formatTime(start + (1+random.Int64N(1500))*1000), PurchaseLimit: drawLimit(random, 0.6)}
 }
@@ -76,7 +79,7 @@ func (w *workload) addGeneration(random *rand.Rand) {
 			sku.Stock, sku.OnSale = 3+random.Int64N(25), true
 		}
 		if random.IntN(2) == 0 {
-			sku.Sale = drawSale(random)
+			sku.Sale = w.drawSale(random)
 		}
 		g.skus, skus = append(g.skus, sku.SKU), append(skus, sku)
 	}
@@ -402,7 +405,7 @@ func (w *worker) patchSKU() {
 	case 2:
 		request.PurchaseLimit = encodeJSON(drawLimit(w.random, 0.6))
 	case 3:
-		request.Sale = encodeJSON(pickItem(w.random, []*Sale{nil, drawSale(w.random), drawSale(w.random)}))
+		request.Sale = encodeJSON(pickItem(w.random, []*Sale{nil, w.drawSale(w.random), w.drawSale(w.random)}))
 	default:
 		request.Price, request.OnSale, request.PurchaseLimit = newPointer(int64(100)), newPointer(true), encodeJSON(drawLimit(w.random, 0.3))
 	}
@@ -675,7 +678,7 @@ func recordHistory(o *options, c *cluster) ([]*Operation, error) {
 		runConcurrently(&consumers, func() { w.consumeFeed("consumer-"+partition, partition, random) })
 	}
 	var finalizeAt time.Time
-	if o.previousBinary != "" {
+	if o.previousBinary != "" && o.steps == "" {
 		finalizeAt = time.Now().Add(o.duration * 6 / 10)
 	}
 	kinds := strings.Split(strings.Replace(o.faults, "all-kinds", faultKinds, 1), ",")
@@ -699,6 +702,16 @@ func recordHistory(o *options, c *cluster) ([]*Operation, error) {
 				w.addOperation(fault)
 			}
 		})
+	}
+	for _, step := range strings.FieldsFunc(o.steps, func(character rune) bool { return character == ',' }) {
+		time.Sleep(3 * time.Second)
+		fault := &Operation{Kind: "fault", Start: readClock(), Key: step}
+		err := c.runOperatorStep(step, newRandom())
+		fault.End, fault.Path = readClock(), fmt.Sprintf("%d nodes run BINARY and %d --previous: %v", c.countProcesses(o.binary), c.countProcesses(o.previousBinary), err)
+		fmt.Printf("step %s from %s to %s: %s\n", step, formatClock(fault.Start), formatClock(fault.End), fault.Path)
+		if w.addOperation(fault); err != nil {
+			w.addOperation(&Operation{Kind: "failed_command", Path: step, Response: encodeJSON(err.Error())})
+		}
 	}
 	time.Sleep(o.duration)
 	w.isStopped.Store(true)
