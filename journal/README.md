@@ -229,6 +229,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the fixes of certificates, upgrades and the ledger](experiments/testing/review-of-certificate-upgrade-and-ledger-fixes.md)
+- [Review of the fix of clock readings without a round trip](experiments/testing/review-of-clock-reading-fix.md)
 - [Review of the connection fixes](experiments/testing/review-of-connection-fixes.md)
 - [Review of the expiry deadline, the proxy's outage checks and the timestamp checker](experiments/testing/review-of-expiry-and-proxy-fixes.md)
 - [Review of the fixes of finalization and handover](experiments/testing/review-of-finalization-and-handover-fixes.md)
