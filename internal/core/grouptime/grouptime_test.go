@@ -131,8 +131,13 @@ func TestReadingsWithoutRoundTripAreNotRecent(t *testing.T) {
 
 // Members 3 and 4 receive nothing, and their messages are late. With the slow clock they would outnumber the right ones.
 func TestReadingsWithoutRoundTripDoNotLowerUpperBound(t *testing.T) {
+	t.Run("one slow clock", func(t *testing.T) { requireUpperBoundBesideLateReadings(t, 0) })
+	t.Run("two slow clocks", func(t *testing.T) { requireUpperBoundBesideLateReadings(t, -time.Minute) })
+}
+
+func requireUpperBoundBesideLateReadings(t *testing.T, secondError time.Duration) {
 	g := newTestGroup(version.Second)
-	g.wallErrors[2], g.isDown = -time.Minute, [...]bool{3: true, 4: true}
+	g.wallErrors[1], g.wallErrors[2], g.isDown = secondError, -time.Minute, [...]bool{3: true, 4: true}
 	g.runFor(time.Second)
 	g.isHolding = true
 	g.clocks[3].Flush(g.now)

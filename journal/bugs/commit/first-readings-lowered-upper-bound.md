@@ -7,6 +7,7 @@
 - **Fix:** at version 2 such a reading does not count as recent. Writes then wait for a query's round trip, as after an outage.
 - **That was incomplete,** as the next tester (a model) showed. Beside one slow clock, two members that could only send kept the upper bound low, and over 2,000 carts in 40 s were misjudged.
   Such members now count as unheard where the two highest clocks agree, so those set the bound (`TestReadingsWithoutRoundTripDoNotLowerUpperBound`).
+- **Two slow clocks** still misjudged 5 carts in 8 runs, since the second highest clock was then a late reading itself. Such a member now counts as possibly the highest in the upper bound, which can only make a cart wait.
 - **Rejected:** ignoring such a reading altogether. A peer's restart could then make a known clock unknown, which no caller expects.
 - **Test:** `TestReadingsWithoutRoundTripAreNotRecent`.
-- **Cost:** the first writes after such a start can wait one round trip and 20 ms.
+- **Cost:** the first writes after such a start can wait one round trip and 20 ms. Beside two members that can only send, one fast clock delays the carts whose sale starts or ends within its lead.
