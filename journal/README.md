@@ -255,6 +255,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Review of the fixes of tools, examples and high-water marks](experiments/testing/review-of-tool-fixes.md)
 - [Review of the topology fixes](experiments/testing/review-of-topology-fixes.md)
 - [Review of the fixes of transfers, HTTP/2 windows and the replacement budget](experiments/testing/review-of-transfer-and-window-fixes.md)
+- [Review of the fix of the upper bound](experiments/testing/review-of-upper-bound-fix.md)
 - [Second test of the clients and connectors](experiments/testing/second-test-clients.md)
 - [Second independent test: the core as clients see it](experiments/testing/second-test-core.md)
 - [The operator's tools, tested in random sequences](experiments/testing/second-test-operator.md)

@@ -185,7 +185,7 @@ func (c *MajorityClock) update(now time.Time) {
 		uppers.add(m.getUpperEstimate())
 		confirmedTimes.add(m.unixTime + min(c.confirmElapsed(m), local.uptime-m.heardAt))
 	}
-	var boundedUppers memberValues
+	boundedCount := 0
 	for i := range c.members {
 		if m := &c.members[i]; m.readingCount > 0 {
 			addMember(m)
@@ -193,7 +193,7 @@ func (c *MajorityClock) update(now time.Time) {
 			if m.upper == unbounded && m.process.startedAt != 0 && c.outbox.VersionGate.Allows(version.Second) {
 				sendTime = -MaxLead.Microseconds() // Its age is unknown, and a query gets one with a round trip.
 			} else {
-				boundedUppers.add(m.getUpperEstimate())
+				boundedCount++
 			}
 			sendTimes.add(sendTime)
 		}
@@ -203,7 +203,7 @@ func (c *MajorityClock) update(now time.Time) {
 	}
 	// If the two highest clocks agree, either both are fast or the others are slow. Only a further member's round trip could tell.
 	agreed := offsetBounds{math.MinInt64, math.MinInt64}
-	if boundedUppers.count < layout.ReplicaCount && lowers.getHighest(1) <= uppers.getHighest(2)+maxAgreementError.Microseconds() {
+	if boundedCount < layout.ReplicaCount && lowers.getHighest(1) <= uppers.getHighest(2)+maxAgreementError.Microseconds() {
 		agreed = offsetBounds{lowers.getHighest(2), uppers.getHighest(2)}
 	}
 	for lowers.count < layout.ReplicaCount && c.unheard.readingCount > 0 {
@@ -211,10 +211,6 @@ func (c *MajorityClock) update(now time.Time) {
 	}
 	lower, upper := lowers.getHighest(majority), uppers.getHighest(majority)
 	c.offset, c.upperOffset, c.isAmbiguous = lower, max(upper, agreed.upper), agreed.lower > upper+maxTimestampError.Microseconds()
-	// A member that was heard without a round trip may be ahead of any other.
-	if rank := majority - (sendTimes.count - boundedUppers.count); rank > 0 {
-		c.upperOffset = max(c.upperOffset, boundedUppers.getHighest(rank))
-	}
 	c.confirmedTime, c.confirmedAt = confirmedTimes.getHighest(majority), sendTimes.getHighest(majority)
 	if own := now.UnixMicro() - local.uptime; lower < own && own <= upper {
 		c.offset = own // The lower bound lags by the links' delay.

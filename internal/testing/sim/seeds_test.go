@@ -59,3 +59,6 @@ func TestOlderSnapshotRestoresProgress(t *testing.T) { runSeeds(t, 8084945, 1) }
 
 // After a set-back, a refund inherits the timestamp that its order has inherited from a hold.
 func TestRefundMayInheritTimestampOfHold(t *testing.T) { runSeeds(t, 4012985, 1) }
+
+// A member fails after one clock reading without a round trip, and the other clocks all differ.
+func TestFailedMemberWithoutRoundTripDelaysNoSale(t *testing.T) { runSeeds(t, 7098466, 1) }

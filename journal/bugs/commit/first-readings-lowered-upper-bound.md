@@ -7,7 +7,10 @@
 - **Fix:** at version 2 such a reading does not count as recent. Writes then wait for a query's round trip, as after an outage.
 - **That was incomplete,** as the next tester (a model) showed. Beside one slow clock, two members that could only send kept the upper bound low, and over 2,000 carts in 40 s were misjudged.
   Such members now count as unheard where the two highest clocks agree, so those set the bound (`TestReadingsWithoutRoundTripDoNotLowerUpperBound`).
-- **Two slow clocks** still misjudged 5 carts in 8 runs, since the second highest clock was then a late reading itself. Such a member now counts as possibly the highest in the upper bound, which can only make a cart wait.
+- **Open: two slow clocks** still misjudged 5 carts in 8 runs, since the second highest clock was then a late reading itself (`TestTwoSlowClocksBesideLateReadingsLowerUpperBoundAsExpected`).
+- **Failed attempt (f14547b7, reverted):** a member without a round trip counted as possibly the highest clock. My nine runs passed, but [the next tester's](../../experiments/testing/review-of-upper-bound-fix.md) failed 1 of 9, because the slow members can also answer before the others are heard at all.
+  It also made sale carts wait for good: beside one fast clock and two members that can only send, and in the simulator's seed 7098466 beside a member that failed after its first reading (`TestFailedMemberWithoutRoundTripDelaysNoSale`).
+  Counting unheard members as highest too would let one fast clock stop sales whenever two members are down. The readings are the same in both cases.
 - **Rejected:** ignoring such a reading altogether. A peer's restart could then make a known clock unknown, which no caller expects.
 - **Test:** `TestReadingsWithoutRoundTripAreNotRecent`.
-- **Cost:** the first writes after such a start can wait one round trip and 20 ms. Beside two members that can only send, one fast clock delays the carts whose sale starts or ends within its lead.
+- **Cost:** the first writes after such a start can wait one round trip and 20 ms.
