@@ -426,6 +426,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A queue that was only busy suspended the deadline of its expiries](bugs/commit/busy-queue-suspended-expiry-deadline.md)
 - [After an accepted payment loss, a cancellation could block its customer and SKUs](bugs/commit/cancelled-count-blocked-customer.md)
 - [Card declines searched all of a customer's orders, one after another](bugs/commit/card-declines-searched-all-orders.md)
+- [A jump of the leader's monotonic clock froze the confirmed time (open)](bugs/commit/clock-jump-froze-confirmed-time.md)
 - [Buyers of a unit in doubt got other checkouts shed](bugs/commit/contended-buyers-filled-window.md)
 - [Holds of several sold-out SKUs expired late](bugs/commit/contended-holds-expired-late.md)
 - [`POST /v1/accounts` counted its own rows as existing after a step-down](bugs/commit/creation-counts-after-step-down.md)

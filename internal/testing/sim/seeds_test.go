@@ -2,7 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"strings"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const fixedSeedCount = 1000
@@ -62,3 +65,12 @@ func TestRefundMayInheritTimestampOfHold(t *testing.T) { runSeeds(t, 4012985, 1)
 
 // A member fails after one clock reading without a round trip, and the other clocks all differ.
 func TestFailedMemberWithoutRoundTripDelaysNoSale(t *testing.T) { runSeeds(t, 7098466, 1) }
+
+// The leader's monotonic clock has jumped, and the median clock is that of a member which then failed.
+func TestClockJumpBesideFailedMembersDelaysEndOfHoldAsExpected(t *testing.T) {
+	err := Run(8016075, nil).Err
+	if err != nil && !strings.Contains(err.Error(), "no progress") {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err != nil, "the release and the checkout of a hold get no answer for 20 s")
+}
