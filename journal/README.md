@@ -226,6 +226,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The seeds with over 30 late expiries were no regression](experiments/testing/late-expiries-by-commit.md)
 - [The promises, checked on a record of faults, resizes and upgrades](experiments/testing/promise-check.md)
 - [Release check: clients' histories under faults, a resize and an upgrade](experiments/testing/release-check-histories.md)
+- [The check of the release after 67b5aa4f](experiments/testing/release-check.md)
 - [The remaining defects that 67b5aa4f had without a known issue](experiments/testing/remaining-unlisted-defects.md)
 - [Review of the fixes of admission](experiments/testing/review-of-admission-fixes.md)
 - [Review of the fixes of certificates, upgrades and the ledger](experiments/testing/review-of-certificate-upgrade-and-ledger-fixes.md)

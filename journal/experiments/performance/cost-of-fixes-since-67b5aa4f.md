@@ -16,7 +16,9 @@ Cores are the nodes' CPU time over the measured interval. Each cell has the thre
 
 **Result.** The first load shows no cost, and the second at most 1 ms of p99. On two cores, the median p50 is 14.3 ms against 11.9 ms, which is outside the earlier build's range. Its cause is unknown.
 
-**Not measured.** Peak rates, holds, refunds, sales and failovers. The profile for the compiler's optimization is still that of 67b5aa4f.
+[The release's check](../testing/release-check.md#what-the-fixes-cost) has the final build.
+
+**Not measured here.** Peak rates, holds, refunds, sales and failovers. The profile for the compiler's optimization is still that of 67b5aa4f.
 
 ## The two cores again
 
